@@ -2,12 +2,12 @@
 // Fills a gateway's catalog with visible files. catalog_queries.py runs it, and then measures that gateway.
 #include <cmath>
 
-#include "core/split_mix.h"
-#include "platform/posix_file_system.h"
-#include "platform/process_settings.h"
-#include "platform/system_event_loop.h"
-#include "status/catalog.h"
-#include "status/status_text.h"
+#include "archive/status/catalog.h"
+#include "archive/status/status_text.h"
+#include "base/core/split_mix.h"
+#include "base/platform/posix_file_system.h"
+#include "base/platform/process_settings.h"
+#include "base/platform/system_event_loop.h"
 
 namespace obt {
 namespace {

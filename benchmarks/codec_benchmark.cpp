@@ -6,12 +6,12 @@
 // pipeline rate includes both, as a push does.
 #include <CLI/CLI.hpp>
 
-#include "content/memory_codec.h"
-#include "content/payload/block_codec.h"
-#include "content/tar_packer.h"
-#include "core/file_operations.h"
-#include "platform/posix_file_system.h"
-#include "platform/process_settings.h"
+#include "base/core/file_operations.h"
+#include "base/platform/posix_file_system.h"
+#include "base/platform/process_settings.h"
+#include "format/content/memory_codec.h"
+#include "format/content/payload/block_codec.h"
+#include "format/content/tar_packer.h"
 
 namespace obt {
 namespace {

@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "api/json.h"
-#include "lab/emulator/emulator.h"
-#include "lab/emulator/udp_port.h"
+#include "programs/lab/emulator/emulator.h"
+#include "programs/lab/emulator/udp_port.h"
 
 namespace obt {
 namespace {

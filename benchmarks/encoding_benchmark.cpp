@@ -1,5 +1,5 @@
 // Compares the tagged encoding with the positional one, in bytes and in time.
-#include "messaging/messages.h"
+#include "custody/messaging/messages.h"
 
 namespace obt {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <thread>
 
-#include "platform/system_event_loop.h"
-#include "platform/udp_socket.h"
+#include "base/platform/system_event_loop.h"
+#include "base/platform/udp_socket.h"
 
 namespace obt {
 namespace {

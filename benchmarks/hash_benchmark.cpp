@@ -2,7 +2,7 @@
 #include <ctime>
 #include <functional>
 
-#include "manifest/random_payload.h"
+#include "format/manifest/random_payload.h"
 
 namespace obt {
 namespace {

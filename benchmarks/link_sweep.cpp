@@ -1,7 +1,7 @@
 // Measures the link layer alone, in virtual time, over rates, loss, delay and plan errors.
 // Usage: link_sweep [ltp|compact] [SEED] [CASE_NAME_SUBSTRING]
-#include "core/parallel_jobs.h"
-#include "link/test_network.h"
+#include "base/core/parallel_jobs.h"
+#include "transport/link/test_network.h"
 
 namespace obt {
 namespace {

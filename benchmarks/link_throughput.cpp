@@ -2,12 +2,12 @@
 // Usage: link_throughput [MTU] [FIRST_PORT]
 #include <thread>
 
-#include "link/link_shard.h"
-#include "platform/process_settings.h"
-#include "platform/system_event_loop.h"
-#include "platform/system_random.h"
-#include "platform/udp_socket.h"
-#include "security/node_key_ring.h"
+#include "base/platform/process_settings.h"
+#include "base/platform/system_event_loop.h"
+#include "base/platform/system_random.h"
+#include "base/platform/udp_socket.h"
+#include "base/security/node_key_ring.h"
+#include "transport/link/link_shard.h"
 
 namespace obt {
 namespace {

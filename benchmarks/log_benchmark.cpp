@@ -2,11 +2,11 @@
 // Writes one orbital node's publication log to the empty STORE, with one file in each batch. Then times how
 // long two new gateways, with their data below DIRECTORY, take to catch up. The first finds no snapshot and
 // writes them.
-#include "core/temporary_directory.h"
-#include "object_store/record_format.h"
-#include "platform/posix_file_system.h"
-#include "publication/publication_log.h"
-#include "publication/publisher_process.h"
+#include "archive/object_store/record_format.h"
+#include "archive/publication/publication_log.h"
+#include "archive/publication/publisher_process.h"
+#include "base/core/temporary_directory.h"
+#include "base/platform/posix_file_system.h"
 
 namespace obt {
 namespace {

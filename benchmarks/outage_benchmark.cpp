@@ -9,10 +9,10 @@
 
 #include <list>
 
-#include "custody/storage_budget.h"
-#include "lab/generator/scenario_generator.h"
-#include "lab/simulator/simulation.h"
-#include "status/pass_history.h"
+#include "archive/status/pass_history.h"
+#include "custody/ledger/storage_budget.h"
+#include "programs/lab/generator/scenario_generator.h"
+#include "programs/lab/simulator/simulation.h"
 
 namespace obt {
 namespace {

@@ -7,14 +7,14 @@
 //   mixed      One stream. Halfway, a 32 MiB file is added to another stream, and its latency is printed too.
 #include <ctime>
 
-#include "content/tar_packer.h"
-#include "core/temporary_directory.h"
-#include "platform/posix_file_system.h"
-#include "platform/process_settings.h"
-#include "platform/system_event_loop.h"
-#include "platform/system_random.h"
-#include "publication/archive.h"
-#include "publication/publisher.h"
+#include "archive/publication/archive.h"
+#include "archive/publication/publisher.h"
+#include "base/core/temporary_directory.h"
+#include "base/platform/posix_file_system.h"
+#include "base/platform/process_settings.h"
+#include "base/platform/system_event_loop.h"
+#include "base/platform/system_random.h"
+#include "format/content/tar_packer.h"
 
 namespace obt {
 namespace {

@@ -1,9 +1,9 @@
 // Measures the CPU time of routing and admission on a seven-day plan for 48 orbital nodes and 12 stations.
 #include <ctime>
 
-#include "lab/generator/scenario_generator.h"
-#include "lab/scenario_cluster.h"
-#include "routing/scheduler.h"
+#include "programs/lab/generator/scenario_generator.h"
+#include "programs/lab/scenario_cluster.h"
+#include "transport/routing/scheduler.h"
 
 namespace obt {
 namespace {

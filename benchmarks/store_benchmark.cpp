@@ -2,12 +2,12 @@
 // Measures the custody store alone, with real threads, on the file system of DIRECTORY. Needs 3 GB there.
 #include <ctime>
 
-#include "core/temporary_directory.h"
-#include "manifest/random_payload.h"
-#include "platform/posix_file_system.h"
-#include "platform/process_settings.h"
-#include "platform/system_event_loop.h"
-#include "store/custody_store.h"
+#include "base/core/temporary_directory.h"
+#include "base/platform/posix_file_system.h"
+#include "base/platform/process_settings.h"
+#include "base/platform/system_event_loop.h"
+#include "custody/store/custody_store.h"
+#include "format/manifest/random_payload.h"
 
 namespace obt {
 namespace {

@@ -40,7 +40,7 @@ The cost is about 2.2 kB of journal for each empty pass, summed over its three n
 
 ## One cause, one problem
 
-The first run of the fault matrix (`tests/lab/simulated_status_test.cpp`) listed four problems for one store outage and two for one
+The first run of the fault matrix (`tests/programs/lab/simulated_status_test.cpp`) listed four problems for one store outage and two for one
 dead gateway. Detectors still report and log independently; `api/overview.cpp` has the one table that hides a symptom behind its cause.
 What a node concludes about other nodes is not passed on in its summary, because an orbital node's conclusion would stay listed
 for hours after it stopped being true.

@@ -4,7 +4,7 @@ These are from the sweep in [open-seeds.md](open-seeds.md). Seed 2411532 also ha
 
 ## Fixed
 
-| Count | Cause | Fix | History in `tests/lab/histories/` |
+| Count | Cause | Fix | History in `tests/programs/lab/histories/` |
 |---|---|---|---|
 | 1 | Data loss (2411532). The sync of a hard-linked payload's repair failed. The retry read equal bytes from the cache and skipped the write, so the published file was corrupt on disk. | The segment records are invalid until the data is synced. Only equal records and equal bytes skip a write. | `failed_sync_of_repaired_hard_link` |
 | 5 | Overtake. For an empty orbital disk, a restarted gateway ignored the passes of a silent station before its restart. | Passes count from the gateway's first start with its disk. Counting all passes would block a new fleet whose plan has old passes. A new node now waits for a station that is down if its plan has a pass there between that start and its first boot. | `silent_station_before_gateway_restart` |

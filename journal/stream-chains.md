@@ -16,7 +16,7 @@ These faults were reproduced there:
 
 ## Design
 
-`docs/disk-loss.md` has it. The guards are pure functions in `src/order/`. The options below were compared by
+`docs/disk-loss.md` has it. The guards are pure functions in `src/custody/order/`. The options below were compared by
 counterexample, except where a figure is given.
 
 | Question | Chosen | Rejected, and why |

@@ -32,7 +32,7 @@ file and passed. A failing seed could not be kept either, because each change of
 | An eviction during a read; one sample of a busy link | False `data_corrupted` and `gateway_slow` |
 | A lost withdrawal | Wait reasons stayed. |
 
-Each has a history in `tests/lab/histories/`. Those of restores are in [archive-epochs.md](archive-epochs.md).
+Each has a history in `tests/programs/lab/histories/`. Those of restores are in [archive-epochs.md](archive-epochs.md).
 
 ## Wrong guesses
 

@@ -1,4 +1,4 @@
-/* The bases of one stream's deltas (src/push/bases/).
+/* The bases of one stream's deltas (src/roles/gateway/bases/).
  *
  * The orbital node restarts with its current disk, a backup or an empty disk. Or the store is restored
  * instead. A user deletes files. One gateway collects bases while another confirms them, and either may

@@ -1,4 +1,4 @@
-/* Intent, expose and commit (src/publication/publication_log.cpp), with one file in each batch.
+/* Intent, expose and commit (src/archive/publication/publication_log.cpp), with one file in each batch.
  *
  * Two gateways act at once, may pause anywhere, and finish each other's batches. A user deletes visible objects,
  * occupies their paths and damages staged files.

@@ -1,4 +1,4 @@
-/* Receipts, fail-stop and epochs (src/archive/, src/object_store/record_log.cpp), for one log.
+/* Receipts, fail-stop and epochs (src/archive/recovery/, src/archive/object_store/record_log.cpp), for one log.
  *
  * The store is restored to any earlier state, the gateway loses its disk, a final notice is delayed without limit,
  * and the operator accepts the store at any time. The node frees a file when it hears its outcome.

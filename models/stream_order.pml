@@ -1,4 +1,4 @@
-/* Chains and the cursor of one stream (src/order/chain_planner.cpp, stream_cursor.cpp).
+/* Chains and the cursor of one stream (src/custody/order/chain_planner.cpp, stream_cursor.cpp).
  *
  * Chains and files are numbered in their true order, which only the assertions compare. There is no network: a
  * decision may use any header that was ever signed. There are no gateways: the log serializes their decisions.

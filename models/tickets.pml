@@ -1,4 +1,4 @@
-/* The pulls of one stream (src/order/ticket_book.cpp, ticket_queue.cpp).
+/* The pulls of one stream (src/custody/order/ticket_book.cpp, ticket_queue.cpp).
  *
  * Requests are numbered in their true order, which only the assertions compare. Any request, reply or outcome
  * that was ever sent may arrive at any time. The node's disk is wiped or rolled back any number of times.

@@ -1,4 +1,4 @@
-/* The copies of one range at an orbital node, two stations and a gateway (src/push/relay/).
+/* The copies of one range at an orbital node, two stations and a gateway (src/roles/station/push/).
  *
  * Any node may lose power at any time. A ground node may lose its disk whenever the fleet has finished
  * recovering from the previous loss. Claims become stale, and are corrected at any later time.

@@ -31,14 +31,14 @@ MUTATIONS = [
     Mutation(
         "signal_before_sync",
         "custody",
-        "src/store/payload/fragment_writer.cpp",
+        "src/custody/store/payload/fragment_writer.cpp",
         "(*file)->sync_data();",
         "continue;",
     ),
     Mutation(
         "free_on_link_report",
         "custody",
-        "src/custody/outbound_flow.cpp",
+        "src/custody/ledger/outbound_flow.cpp",
         "progress.unconfirmed |= unsignalled;",
         "progress.unconfirmed |= unsignalled;"
         "if (outcome == BundleOutcome::kDelivered) {"
@@ -48,40 +48,40 @@ MUTATIONS = [
     Mutation(
         "publish_unverified",
         "integrity",
-        "src/publication/staging_task.cpp",
+        "src/archive/publication/staging_task.cpp",
         "verifier_.verify_part(*reader, part, [](ByteView) {});",
         "",
-        "tests/lab/histories/corruption_on_gateway.history",
+        "tests/programs/lab/histories/corruption_on_gateway.history",
     ),
     Mutation(
         "publish_out_of_order",
         "stream_order",
-        "src/order/stream_cursor.cpp",
+        "src/custody/order/stream_cursor.cpp",
         "if (position == entry.get_previous_index()) return {};",
         "if (entry.has_content) return {};",
     ),
     Mutation(
         "ignore_silent_stations",
         "stream_order",
-        "src/push/sink/ground_survey.cpp",
+        "src/roles/gateway/push/ground_survey.cpp",
         "if (decommissions_.is_out_of_service(node)) continue;",
         "if (!peers_.is_open(node)) continue;",
-        "tests/lab/histories/silent_station_after_wipe.history",
+        "tests/programs/lab/histories/silent_station_after_wipe.history",
     ),
     Mutation(
         "resend_acknowledged_ranges",
         "bounded_resend",
-        "src/push/source/downlink_selector.cpp",
+        "src/roles/orbital/push/downlink_selector.cpp",
         "ranges -= progress.claim.ranges |",
         "ranges -= (peer == station ? progress.claim.ranges : IntervalSet()) |",
     ),
     Mutation(
         "evict_on_lapsed_claim",
         "custody",
-        "src/custody/custody_entry.cpp",
+        "src/custody/ledger/custody_entry.cpp",
         "own.claim.replicated.empty()) return {};",
         "own.claim.replicated.empty()) return {};\n  return own.claim.replicated;",
-        "tests/lab/histories/eviction_after_reported_loss.history",
+        "tests/programs/lab/histories/eviction_after_reported_loss.history",
     ),
 ]
 

@@ -1,7 +1,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "cli/commands.h"
+#include "programs/cli/commands.h"
 
 namespace obt {
 namespace {

@@ -15,4 +15,4 @@ a push whose own abandonment is pending. For an abandoned or refused transfer it
 
 **Cost.** About 40 bytes for each such abandonment on the uplink. An orbital node of 0.3.0 ignores the prefix.
 
-**Tests.** The four tests of predecessors in `tests/lab/simulated_pull_command_test.cpp`.
+**Tests.** The four tests of predecessors in `tests/programs/lab/simulated_pull_command_test.cpp`.

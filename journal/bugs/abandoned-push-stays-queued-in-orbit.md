@@ -29,5 +29,5 @@ audit of each, as a restart of a station does.
 
 ## Test
 
-In `tests/lab/simulated_backlog_test.cpp`: `AbandonmentBetweenPassesReachesAPushDeepInTheQueue` and `AbandonmentInOrbitEndsBehindOlderPendingPulls`.
+In `tests/programs/lab/simulated_backlog_test.cpp`: `AbandonmentBetweenPassesReachesAPushDeepInTheQueue` and `AbandonmentInOrbitEndsBehindOlderPendingPulls`.
 `AuditsOfUnsentPushesTakeLittleOfASlowUplink` fails without the budget.

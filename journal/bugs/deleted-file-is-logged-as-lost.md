@@ -11,4 +11,4 @@ the file for vanished, and logged its loss.
 
 **Cost.** One lookup for each unwritten match.
 
-**Tests.** `UnwrittenStatusDoesNotHideAStoredDeletion` in `tests/status/catalog_test.cpp`.
+**Tests.** `UnwrittenStatusDoesNotHideAStoredDeletion` in `tests/archive/status/catalog_test.cpp`.

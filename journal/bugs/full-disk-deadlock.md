@@ -27,4 +27,4 @@ One case of `test_gateway_prunes_after_a_restart_on_a_full_disk` is expected to 
 
 **Cost.** 12 MiB of each disk, or more with a long queue. On a full disk a commit can wait for a running compaction, and compactions write up to 8 times as much as commits.
 
-**Tests.** `tests/store/full_disk_test.cpp`, and the first two of `tests/system/test_full_disks.py`.
+**Tests.** `tests/custody/store/full_disk_test.cpp`, and the first two of `tests/system/test_full_disks.py`.

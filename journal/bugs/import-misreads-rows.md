@@ -30,4 +30,4 @@ An STK section that repeats its header needs its title again, unless its access 
 
 ## Test
 
-`tests/plan/plan_import_test.cpp`, `tests/config/text_values_test.cpp`, `test_deadline_with_two_readings_is_rejected`. The warning for `#2` has no test.
+`tests/format/plan/plan_import_test.cpp`, `tests/base/config/text_values_test.cpp`, `test_deadline_with_two_readings_is_rejected`. The warning for `#2` has no test.

@@ -19,4 +19,4 @@ the six readers of the inbox would have had to choose the right object. `openat2
 
 **Cost.** Three more system calls for each directory level of an inbox path. `inbox/STREAM` can no longer be a link; `inbox` itself can.
 
-**Tests.** `tests/platform/untrusted_directory_test.cpp`, `tests/system/test_inbox_isolation.py`.
+**Tests.** `tests/base/platform/untrusted_directory_test.cpp`, `tests/system/test_inbox_isolation.py`.

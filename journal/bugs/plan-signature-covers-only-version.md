@@ -20,4 +20,4 @@ One signature over a list of all digests was rejected: each orbital node would h
 **Cost.** About 70 bytes for each orbital node and gateway at every station, and one signature for each orbital node at a gateway's start. An upgraded orbital
 node rejects a plan that comes through a ground node of 0.3.0, so satellites are upgraded last. The first contact after that upgrade sends the plan again.
 
-**Tests.** `tests/node/plan_signature_test.cpp`; `tests/system/test_plan_recovery.py`, which includes the rolling upgrade.
+**Tests.** `tests/roles/node/plan_signature_test.cpp`; `tests/system/test_plan_recovery.py`, which includes the rolling upgrade.

@@ -15,4 +15,4 @@ each pass was rejected because a plan may have two million.
 **Cost.** Beacons to a silent `planned` node grow by up to 400 bytes, within their half of the uplink. An invalid plan.csv is now a listed problem instead of
 an exit. Releases up to 0.3.0 ignore the new message.
 
-**Tests.** `tests/system/test_plan_recovery.py`, `tests/link/planned_windows_test.cpp`.
+**Tests.** `tests/system/test_plan_recovery.py`, `tests/transport/link/planned_windows_test.cpp`.

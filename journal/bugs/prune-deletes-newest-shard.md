@@ -11,4 +11,4 @@ all stay if one must.
 
 **Cost.** Three more requests for each put. Shards that release 0.3.0 has put are still ordered by their times, because nothing else is recorded.
 
-**Tests.** `RetentionKeepsTheLastPutAfterTheClockHasSteppedBack` and `KeepsEveryShardWithoutATimeIfItMustKeepOne` in `tests/publication/shard_collection_test.cpp`.
+**Tests.** `RetentionKeepsTheLastPutAfterTheClockHasSteppedBack` and `KeepsEveryShardWithoutATimeIfItMustKeepOne` in `tests/archive/publication/shard_collection_test.cpp`.

@@ -20,6 +20,6 @@ A tag in the custody signal alone was rejected: it silences the checker and leav
 **Cost.** Up to 5 bytes in each of those messages, and one more log record for a late shard. On uplinks of 100 Mbit/s or more, segments are smaller
 than before, which adds under 0.2%. Nodes of 0.3.0 ignore the tag and send none, so the check needs both ends of a hop upgraded.
 
-**Tests.** `tests/custody/payload_identity_test.cpp`; `test_pull_that_precedes_its_put_keeps_the_first_content_on_a_new_gateway`; the histories
+**Tests.** `tests/custody/ledger/payload_identity_test.cpp`; `test_pull_that_precedes_its_put_keeps_the_first_content_on_a_new_gateway`; the histories
 `pull_stalls_after_gateway_restart`, `segment_size_differs_*`, `stale_chunk_after_payload_change`, `gateways_serve_different_payloads` and
 `full_store_selects_other_payload`.

@@ -25,4 +25,4 @@ from the disk twice, which was not measured.
 
 ## Test
 
-`tests/cli/upload_test.cpp`.
+`tests/programs/cli/upload_test.cpp`.

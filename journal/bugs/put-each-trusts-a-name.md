@@ -10,4 +10,4 @@ Found by the `durability` and `clients` testers, models, at the start of the rou
 
 **Cost.** A repeated `put --each` reads the whole data set from the store. A 0.3.0 gateway cannot check, so its listing is trusted.
 
-**Tests.** `test_put_of_a_data_set_repairs_a_lost_shard` in `tests/system/test_shard_faults.py`; `tests/shards/shard_disk_test.cpp`.
+**Tests.** `test_put_of_a_data_set_repairs_a_lost_shard` in `tests/system/test_shard_faults.py`; `tests/archive/shards/shard_disk_test.cpp`.

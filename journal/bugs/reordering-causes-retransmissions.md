@@ -15,4 +15,4 @@ nearly halved a downlink of 1,200 Mbit/s for the rest of the pass.
 
 **Limit.** Copies that also bypass the link's rate limiter hide its queue from the rate controller. The node then sends 2 to 3 times the payload, instead of up to 30 times.
 
-**Test.** `tests/link/reordering_test.cpp`.
+**Test.** `tests/transport/link/reordering_test.cpp`.

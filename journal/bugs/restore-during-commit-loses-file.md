@@ -9,4 +9,4 @@ gateway then decided a new batch with the same staged object, which the restore 
 
 **Fix.** Creating an intent forgets the earlier exposures. It costs nothing.
 
-**Test.** `tests/lab/histories/restore_between_intent_and_commit.history`, whose 100 first seeds now pass.
+**Test.** `tests/programs/lab/histories/restore_between_intent_and_commit.history`, whose 100 first seeds now pass.

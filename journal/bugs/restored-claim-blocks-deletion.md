@@ -14,5 +14,5 @@ been removed, or added only to another gateway's cluster file. The error now nam
 
 **Cost.** A listing and reads of that log, while such claims exist.
 
-**Tests.** `LoggedOutcomeEndsAClaimThatTheCatalogLacks` in `tests/pull/restore_claims_test.cpp`.
+**Tests.** `LoggedOutcomeEndsAClaimThatTheCatalogLacks` in `tests/roles/pull/restore_claims_test.cpp`.
 `tests/system/test_removed_node_claims.py` has the remedy, and an expected failure for the pending pull.

@@ -16,4 +16,4 @@ Revoking only if a witness remembers a later revocation was rejected: a satellit
 **Limit.** Until its first contact a node cannot know that its disk is old. Refusing named tokens until then would refuse a satellite's checkpoints after
 every restart.
 
-**Tests.** `tests/system/test_revocation.py`, `tests/security/api_tokens_test.cpp`.
+**Tests.** `tests/system/test_revocation.py`, `tests/base/security/api_tokens_test.cpp`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_watch_service_takes_over_the_state_file_of_0_3_0`, which runs the unit's command without systemd, and `tests/node/data_permissions_test.cpp`. The recipe has no test.
+`test_watch_service_takes_over_the_state_file_of_0_3_0`, which runs the unit's command without systemd, and `tests/roles/node/data_permissions_test.cpp`. The recipe has no test.

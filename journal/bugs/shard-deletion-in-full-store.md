@@ -15,5 +15,5 @@ If the store is still full, the gateway commits the deletion to its own journal 
 or crashes before its reply. No fix was built for that: the store takes no write, and to refuse the deletion would keep it full.
 A base that a node claims during an unrecorded sweep may be deleted, which that node handles like any lost base.
 
-**Tests.** `test_deletion_frees_a_full_store` and `test_deletion_in_a_store_that_stays_full_is_listed` in `tests/system/test_shard_faults.py`; `tests/shards/shard_disk_test.cpp`.
+**Tests.** `test_deletion_frees_a_full_store` and `test_deletion_in_a_store_that_stays_full_is_listed` in `tests/system/test_shard_faults.py`; `tests/archive/shards/shard_disk_test.cpp`.
 `test_deletion_in_a_full_store_survives_a_disk_loss` is expected to fail.

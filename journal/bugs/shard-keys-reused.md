@@ -14,4 +14,4 @@ paused collector made a confirmed shard unreadable, absent, older or missing fro
 **Cost.** A new layout, which release 0.3.0 cannot read, and slower puts and reads; that entry has the figures. Equal content is stored twice until
 the next collection. During a rolling upgrade the old faults remain possible, and upgraded gateways refuse to delete shards.
 
-**Tests.** `tests/shards/shard_fault_test.cpp`, which is seeded; `tests/system/test_shard_faults.py`; `tests/system/test_shard_upgrade.py`.
+**Tests.** `tests/archive/shards/shard_fault_test.cpp`, which is seeded; `tests/system/test_shard_faults.py`; `tests/system/test_shard_upgrade.py`.

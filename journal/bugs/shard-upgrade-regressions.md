@@ -11,4 +11,4 @@ Found by the `uplink` tester, a model, in the first form of [shard-versions.md](
 
 **Cost.** During the upgrade, the listings of 0.3.0 gateways read every name. Nothing stops a 0.3.0 gateway that is started after the layout has changed.
 
-**Tests.** The last three in `tests/system/test_shard_upgrade.py`, and `DeletionFreesAFullDiskAndSparesPulledContent` in `tests/shards/shard_disk_test.cpp`.
+**Tests.** The last three in `tests/system/test_shard_upgrade.py`, and `DeletionFreesAFullDiskAndSparesPulledContent` in `tests/archive/shards/shard_disk_test.cpp`.

@@ -21,4 +21,4 @@ One was built: the journal kept its entries in compressed blocks, compacted from
 fault and file. It was not kept: the copy of the pass history and of recent commits raised the heap's growth in `EmptyPassesKeepMemoryAndDisksFlatExceptForTheBoundedHistory`
 to 428 kB, and that test allows 256 KiB.
 
-**Tests.** `tests/store/unreadable_file_test.cpp`.
+**Tests.** `tests/custody/store/unreadable_file_test.cpp`.

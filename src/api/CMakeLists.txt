@@ -1,4 +1,4 @@
-add_layer(api LAYERS node PACKAGES liburiparser LIBRARIES prometheus-cpp-core)
+add_layer(api LAYERS roles PACKAGES liburiparser LIBRARIES prometheus-cpp-core)
 # Turns each file that the API serves into embedded/NAME.inc, a C++ string literal.
 file(GLOB embedded_files CONFIGURE_DEPENDS web/* ${PROJECT_SOURCE_DIR}/docs/openapi.yaml)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${embedded_files})

@@ -1,6 +1,6 @@
 // Tells a training job when to push its next checkpoint.
 #include "api/handlers.h"
-#include "routing/push_advice.h"
+#include "transport/routing/push_advice.h"
 
 namespace obt {
 namespace {

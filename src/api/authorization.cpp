@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "manifest/restore_path.h"
+#include "format/manifest/restore_path.h"
 
 namespace obt {
 namespace {

@@ -1,8 +1,8 @@
 // Submits many small transfers in order, so that they share disk syncs instead of waiting for one each.
 #include "api/submission_steps.h"
-#include "content/containers/input_stream.h"
-#include "core/parallel_jobs.h"
-#include "manifest/push_names.h"
+#include "base/core/parallel_jobs.h"
+#include "format/content/containers/input_stream.h"
+#include "format/manifest/push_names.h"
 
 namespace obt {
 namespace {

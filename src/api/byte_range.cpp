@@ -4,7 +4,7 @@
 #include <charconv>
 #include <ranges>
 
-#include "config/text_values.h"
+#include "base/config/text_values.h"
 
 namespace obt {
 namespace {

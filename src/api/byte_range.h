@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "core/interval_set.h"
+#include "base/core/interval_set.h"
 
 namespace obt {
 

@@ -3,9 +3,9 @@
 #include <unistd.h>
 
 #include "api/parameters.h"
-#include "content/containers/input_stream.h"
-#include "plan/plan_file.h"
-#include "security/key_files.h"
+#include "base/security/key_files.h"
+#include "format/content/containers/input_stream.h"
+#include "format/plan/plan_file.h"
 
 namespace obt {
 namespace {

@@ -3,8 +3,8 @@
 
 #include "api/http_client.h"
 #include "api/json.h"
-#include "plan/contact_plan.h"
-#include "status/submission.h"
+#include "archive/status/submission.h"
+#include "format/plan/contact_plan.h"
 
 namespace obt {
 

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "api/handlers.h"
-#include "plan/plan_limits.h"
+#include "format/plan/plan_limits.h"
 
 namespace obt {
 namespace {

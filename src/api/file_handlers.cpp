@@ -2,13 +2,13 @@
 #include <future>
 
 #include "api/handlers.h"
-#include "archive/archive_identity.h"
-#include "archive/catalog_indexer.h"
-#include "archive/transfer_state_copy.h"
-#include "core/deferred_error.h"
-#include "publication/base_store.h"
-#include "publication/payload_file.h"
-#include "status/status_text.h"
+#include "archive/backup/transfer_state_copy.h"
+#include "archive/files/catalog_indexer.h"
+#include "archive/publication/base_store.h"
+#include "archive/publication/payload_file.h"
+#include "archive/recovery/archive_identity.h"
+#include "archive/status/status_text.h"
+#include "base/core/deferred_error.h"
 
 namespace obt {
 namespace {

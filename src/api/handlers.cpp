@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "archive/archive_identity.h"
+#include "archive/recovery/archive_identity.h"
 
 namespace obt {
 namespace {

@@ -6,8 +6,8 @@
 #include "api/parameters.h"
 #include "api/transfer_json.h"
 #include "api/upload_permit.h"
-#include "archive/published_files.h"
-#include "node/node_runtime.h"
+#include "archive/files/published_files.h"
+#include "roles/node/node_runtime.h"
 
 namespace obt {
 

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
-#include "object_store/s3/curl_handle.h"
+#include "archive/object_store/s3/curl_handle.h"
 
 namespace obt {
 namespace {

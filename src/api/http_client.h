@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/http_message.h"
-#include "core/units.h"
+#include "base/core/units.h"
 
 namespace obt {
 

@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-#include "object_store/s3/curl_handle.h"
+#include "archive/object_store/s3/curl_handle.h"
 
 namespace obt {
 namespace {

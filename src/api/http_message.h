@@ -5,8 +5,8 @@
 #include <map>
 #include <optional>
 
-#include "content/bulk_file.h"
-#include "core/error.h"
+#include "base/core/error.h"
+#include "format/content/bulk_file.h"
 
 namespace obt {
 

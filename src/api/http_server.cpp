@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/http_connection.h"
-#include "platform/socket_address.h"
+#include "base/platform/socket_address.h"
 
 namespace obt {
 namespace {

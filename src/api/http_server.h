@@ -8,9 +8,9 @@
 
 #include "api/byte_range.h"
 #include "api/http_message.h"
-#include "platform/file_descriptor.h"
-#include "platform/system_event_loop.h"
-#include "platform/worker_pool.h"
+#include "base/platform/file_descriptor.h"
+#include "base/platform/system_event_loop.h"
+#include "base/platform/worker_pool.h"
 
 namespace obt {
 

@@ -3,8 +3,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "config/text_values.h"
-#include "manifest/transfer_id.h"
+#include "base/config/text_values.h"
+#include "format/manifest/transfer_id.h"
 
 namespace obt {
 

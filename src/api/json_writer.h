@@ -3,7 +3,7 @@
 #pragma once
 
 #include "api/json.h"
-#include "content/bulk_file.h"
+#include "format/content/bulk_file.h"
 
 namespace obt {
 

@@ -7,7 +7,7 @@
 #include "api/prometheus_metrics.h"
 #include "api/upload_queue.h"
 #include "api/web_pages.h"
-#include "archive/vanished_file_monitor.h"
+#include "archive/files/vanished_file_monitor.h"
 
 namespace obt {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <ranges>
 
-#include "config/removed_node.h"
-#include "manifest/restore_path.h"
-#include "status/pass_problems.h"
-#include "status/reachability_monitor.h"
-#include "status/storage_monitor.h"
+#include "archive/status/pass_problems.h"
+#include "archive/status/reachability_monitor.h"
+#include "archive/status/storage_monitor.h"
+#include "base/config/removed_node.h"
+#include "format/manifest/restore_path.h"
 
 namespace obt {
 namespace {

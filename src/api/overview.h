@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/problem_list.h"
-#include "node/engine.h"
+#include "roles/node/engine.h"
 
 namespace obt {
 

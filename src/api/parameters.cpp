@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-#include "manifest/restore_path.h"
+#include "format/manifest/restore_path.h"
 
 namespace obt {
 namespace {

@@ -4,8 +4,8 @@
 #include <set>
 
 #include "api/http_message.h"
-#include "config/text_values.h"
-#include "status/submission.h"
+#include "archive/status/submission.h"
+#include "base/config/text_values.h"
 
 namespace obt {
 

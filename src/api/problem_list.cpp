@@ -1,6 +1,6 @@
 #include "api/problem_list.h"
 
-#include "node/engine.h"
+#include "roles/node/engine.h"
 
 namespace obt {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/transfer_json.h"
-#include "core/problem.h"
+#include "base/core/problem.h"
 
 namespace obt {
 

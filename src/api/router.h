@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/http_server.h"
-#include "node/node_runtime.h"
+#include "roles/node/node_runtime.h"
 
 namespace obt {
 

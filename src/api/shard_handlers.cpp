@@ -3,11 +3,11 @@
 
 #include "api/handlers.h"
 #include "api/upload_permit.h"
-#include "manifest/restore_path.h"
-#include "pull/source/deferred_shard_deletions.h"
-#include "pull/source/shard_collector.h"
-#include "shards/legacy_shards.h"
-#include "shards/shard_recompression.h"
+#include "archive/shards/legacy_shards.h"
+#include "archive/shards/shard_recompression.h"
+#include "format/manifest/restore_path.h"
+#include "roles/gateway/pull/deferred_shard_deletions.h"
+#include "roles/gateway/pull/shard_collector.h"
 
 namespace obt {
 namespace {

@@ -9,9 +9,9 @@
 #include <boost/beast/core/buffers_range.hpp>
 #include <boost/beast/core/error.hpp>
 
-#include "core/bytes.h"
-#include "core/units.h"
-#include "security/openssl_pointer.h"
+#include "base/core/bytes.h"
+#include "base/core/units.h"
+#include "base/security/openssl_pointer.h"
 
 namespace obt {
 

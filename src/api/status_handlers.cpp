@@ -2,9 +2,9 @@
 
 #include "api/handlers.h"
 #include "api/node_json.h"
-#include "manifest/base_file.h"
-#include "plan/pass.h"
-#include "status/status_text.h"
+#include "archive/status/status_text.h"
+#include "format/manifest/base_file.h"
+#include "format/plan/pass.h"
 
 namespace obt {
 namespace {

@@ -1,8 +1,8 @@
 // Requests that bring data into the system: push and pull.
 #include "api/submission_steps.h"
 #include "api/upload_permit.h"
-#include "content/containers/input_stream.h"
-#include "content/payload/byte_codecs.h"
+#include "format/content/containers/input_stream.h"
+#include "format/content/payload/byte_codecs.h"
 
 namespace obt {
 namespace {

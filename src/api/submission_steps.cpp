@@ -3,10 +3,10 @@
 #include <thread>
 
 #include "api/authorization.h"
-#include "config/text_values.h"
-#include "manifest/restore_path.h"
-#include "transfer/command_log.h"
-#include "transfer/transfer_factory.h"
+#include "base/config/text_values.h"
+#include "format/manifest/restore_path.h"
+#include "roles/common/command_log.h"
+#include "roles/common/transfer_factory.h"
 
 namespace obt {
 namespace {

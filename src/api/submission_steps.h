@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/handlers.h"
-#include "manifest/hash_chain.h"
+#include "format/manifest/hash_chain.h"
 
 namespace obt {
 

@@ -1,6 +1,6 @@
 #include "api/transfer_json.h"
 
-#include "manifest/restore_path.h"
+#include "format/manifest/restore_path.h"
 
 namespace obt {
 namespace {

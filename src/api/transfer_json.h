@@ -2,8 +2,8 @@
 #pragma once
 
 #include "api/json_writer.h"
-#include "security/api_tokens.h"
-#include "status/catalog.h"
+#include "archive/status/catalog.h"
+#include "base/security/api_tokens.h"
 
 namespace obt {
 

@@ -4,7 +4,7 @@
 #include <list>
 
 #include "api/upload_queue.h"
-#include "core/rounding.h"
+#include "base/core/rounding.h"
 
 namespace obt {
 namespace {

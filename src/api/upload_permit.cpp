@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "api/upload_queue.h"
-#include "core/parallel_jobs.h"
+#include "base/core/parallel_jobs.h"
 
 namespace obt {
 namespace {

@@ -1,1 +1,1 @@
-add_layer(custody LAYERS content messaging)
+add_layer(custody LAYERS transport)

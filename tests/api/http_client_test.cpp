@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "platform/file_descriptor.h"
+#include "base/platform/file_descriptor.h"
 
 namespace obt {
 namespace {

@@ -1,8 +1,8 @@
 # One libFuzzer program for each *_fuzzer.cpp. `make fuzz` builds them with clang and runs them as tests.
 file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cpp)
-add_library(fuzz_support STATIC ../link/test_network.cpp)
+add_library(fuzz_support STATIC ../transport/link/test_network.cpp)
 target_include_directories(fuzz_support PUBLIC ..)
-target_link_libraries(fuzz_support PUBLIC obt_node obt_planning obt_simulation)
+target_link_libraries(fuzz_support PUBLIC obt_programs)
 add_custom_target(fuzzers)
 
 foreach(source ${fuzzer_sources})

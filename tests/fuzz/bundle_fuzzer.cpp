@@ -1,8 +1,8 @@
 // Bundles, their fragments and documents, and manifests.
-#include "bundle/transfer_bundle.h"
+#include "format/bundle/transfer_bundle.h"
+#include "format/manifest/random_payload.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/sample_manifest.h"
-#include "manifest/random_payload.h"
 
 namespace obt {
 

@@ -1,7 +1,7 @@
 // A replacement of a range of bytes, with which a fuzz input alters a message of a running protocol.
 #pragma once
 
-#include "wire/serialization.h"
+#include "base/wire/serialization.h"
 
 namespace obt {
 

@@ -1,7 +1,7 @@
 // The container parsers and the encoder: any file must survive, alone and against a base.
-#include "content/fixture_files.h"
-#include "content/memory_codec.h"
-#include "content/payload/block_codec.h"
+#include "format/content/fixture_files.h"
+#include "format/content/memory_codec.h"
+#include "format/content/payload/block_codec.h"
 #include "fuzz/fuzz_target.h"
 
 namespace obt {

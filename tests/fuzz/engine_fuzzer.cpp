@@ -5,8 +5,8 @@
 #include <fstream>
 
 #include "fuzz/fuzz_target.h"
-#include "node/hostile_fleet.h"
-#include "push/messages.h"
+#include "roles/common/push/messages.h"
+#include "roles/node/hostile_fleet.h"
 
 namespace obt {
 namespace {

@@ -1,8 +1,8 @@
 // What each libFuzzer target defines. fuzz_main.cpp supplies the entry points.
 #pragma once
 
-#include "core/bytes.h"
-#include "core/error.h"
+#include "base/core/bytes.h"
+#include "base/core/error.h"
 
 namespace obt {
 

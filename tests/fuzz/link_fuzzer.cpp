@@ -2,8 +2,8 @@
 // with valid keys would, so it reaches the parsers of beacons, frames, reports and segments.
 #include "fuzz/byte_edit.h"
 #include "fuzz/fuzz_target.h"
-#include "link/session/session_cipher.h"
-#include "link/test_network.h"
+#include "transport/link/session/session_cipher.h"
+#include "transport/link/test_network.h"
 
 namespace obt {
 namespace {

@@ -1,7 +1,7 @@
 // An LTP engine with open sessions. The input is a series of a delay, a size and a datagram of that size.
+#include "base/simulation/seeded_random.h"
 #include "fuzz/fuzz_target.h"
-#include "link/ltp/ltp_layer.h"
-#include "simulation/seeded_random.h"
+#include "transport/link/ltp/ltp_layer.h"
 
 namespace obt {
 namespace {

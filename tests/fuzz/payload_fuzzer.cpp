@@ -1,6 +1,6 @@
 // The block splitter and every block decoder, on a payload from a faulty sender.
-#include "content/fixture_files.h"
-#include "content/memory_codec.h"
+#include "format/content/fixture_files.h"
+#include "format/content/memory_codec.h"
 #include "fuzz/fuzz_target.h"
 
 namespace obt {

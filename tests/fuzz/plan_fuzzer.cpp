@@ -3,12 +3,12 @@
 
 #include <fstream>
 
+#include "base/simulation/virtual_scheduler.h"
+#include "format/plan/import/plan_import.h"
 #include "fuzz/fuzz_target.h"
-#include "plan/import/plan_import.h"
-#include "planning/node_demand.h"
-#include "planning/orbit/orbit_file.h"
-#include "planning/orbit/visibility.h"
-#include "simulation/virtual_scheduler.h"
+#include "programs/planning/node_demand.h"
+#include "programs/planning/orbit/orbit_file.h"
+#include "programs/planning/orbit/visibility.h"
 
 namespace obt {
 namespace {

@@ -1,12 +1,12 @@
 // A publication record in a directory store, which a gateway reads and, if it is an intent, completes.
-#include "core/file_operations.h"
+#include "archive/object_store/directory/directory_store.h"
+#include "archive/object_store/record_format.h"
+#include "archive/publication/publication_log.h"
+#include "base/core/file_operations.h"
+#include "base/simulation/seeded_random.h"
+#include "base/simulation/simulated_file_system.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/sample_manifest.h"
-#include "object_store/directory/directory_store.h"
-#include "object_store/record_format.h"
-#include "publication/publication_log.h"
-#include "simulation/seeded_random.h"
-#include "simulation/simulated_file_system.h"
 
 namespace obt {
 

@@ -1,7 +1,7 @@
 // A valid manifest for seed inputs.
 #pragma once
 
-#include "manifest/manifest.h"
+#include "format/manifest/manifest.h"
 
 namespace obt {
 

@@ -1,11 +1,11 @@
 // Recovery of a custody store from a log: raw bytes, or entries in a frame with valid checksums.
-#include "core/file_operations.h"
+#include "base/core/file_operations.h"
+#include "base/simulation/simulated_event_loop.h"
+#include "base/simulation/simulated_file_system.h"
+#include "custody/store/custody_store.h"
+#include "custody/store/journal/journal_files.h"
+#include "format/manifest/random_payload.h"
 #include "fuzz/fuzz_target.h"
-#include "manifest/random_payload.h"
-#include "simulation/simulated_event_loop.h"
-#include "simulation/simulated_file_system.h"
-#include "store/custody_store.h"
-#include "store/journal/journal_files.h"
 
 namespace obt {
 namespace {

@@ -2,11 +2,11 @@
 #include <algorithm>
 #include <numeric>
 
-#include "content/tar_packer.h"
-#include "content/tar_unpacker.h"
-#include "core/file_operations.h"
+#include "base/core/file_operations.h"
+#include "base/simulation/simulated_file_system.h"
+#include "format/content/tar_packer.h"
+#include "format/content/tar_unpacker.h"
 #include "fuzz/fuzz_target.h"
-#include "simulation/simulated_file_system.h"
 
 namespace obt {
 namespace {

@@ -1,0 +1,15 @@
+// Copies an archive to another store of either back end, for a backup, a restore or a move.
+#pragma once
+
+#include "archive/backup/store_copier.h"
+#include "archive/object_store/guarded_store.h"
+
+namespace obt {
+
+// Gateways may use `source` meanwhile. Without errors in the result, `destination` has an intact copy of each
+// file that existed throughout the call. An interrupted call leaves no record without its files. Throws
+// kAlreadyExists if `destination` has anything that `source` did not have. It replaces the write checks of
+// both stores.
+ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination);
+
+}  // namespace obt

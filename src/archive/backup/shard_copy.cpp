@@ -1,0 +1,344 @@
+// The destination gets the source's versions in addition to its own, each after its payload. So a shard
+// leaves it only through a later version or a record of its deletion, whatever the source has lost.
+#include "archive/backup/shard_copy.h"
+
+#include <ranges>
+
+#include "archive/shards/legacy_shards.h"
+#include "archive/shards/shard_deletion.h"
+#include "archive/shards/shard_locations.h"
+#include "archive/shards/shard_sweeper.h"
+#include "archive/shards/shard_versions.h"
+
+namespace obt {
+namespace {
+
+constexpr int kMaximumAttemptCount = 20;  // For a name that is replaced faster than it is copied.
+
+// Gateways remove the children of these keys without a record. None holds a name or content.
+constexpr std::array kTransientParentKeys{kShardJobsKey, kPulledBasesKey, kShardRetirementsKey,
+                                          kShardSequenceKey};
+constexpr std::array kOtherParentKeys{kShardCheckpointsKey, kShardDeltasKey, kShardRecompressedKey,
+                                      kShardDeletionsKey};
+
+// Empty for a name with one component.
+std::string get_first_prefix(const ShardEntry& entry) {
+  return entry.object.substr(0, entry.object.find('/') + 1);
+}
+
+class ShardCopier {
+ public:
+  explicit ShardCopier(StoreCopier& copier) : copier_(copier) {}
+
+  void copy_shards() {
+    // Gateways index the legacy names when they start.
+    for (const std::string& key : list_keys(destination_, kShardIndexersKey, 1))
+      destination_.remove_record(key);
+    for (const std::string& gateway : list_outdated_gateways(source_))
+      copier_.run_job(kShardIndexersKey, [&] { add_outdated_gateway(destination_, gateway); });
+    const std::map<std::string, NameVersions> names = copy_live_names();
+    const auto tombstone_keys = std::views::keys(deletions_);
+    visit_in_parallel({tombstone_keys.begin(), tombstone_keys.end()}, kRecordThreadCount,
+                      [this](const std::string& key) {
+                        if (!lacks_successor(deletions_.at(key)))
+                          copier_.run_job(key, [&] { write_tombstone(key, deletions_.at(key)); });
+                      });
+    copy_unnamed_payloads();
+    for (const char* parent_key : kOtherParentKeys) copy_children(parent_key);
+    for (const char* parent_key : kTransientParentKeys) copy_children(parent_key);
+    if (names.empty() && source_.list_children(kShardDeletionsKey).empty())
+      return;  // It may have lost shards/.
+    copier_.run_job(kShardDeletionsKey, [&] { apply_legacy_deletions(names); });
+    copier_.run_job("shards", [this] { remove_obsolete_keys(); });
+  }
+
+ private:
+  // A shard may be deleted in favor of one that was put after the listing, so each pass that finds a deletion
+  // is followed by another. Returns the last listing.
+  std::map<std::string, NameVersions> copy_live_names() {
+    std::map<std::string, NameVersions> names;
+    for (int pass_count = 1;; ++pass_count) {
+      for (const char* parent_key : {kShardRetirementsKey, kShardDeletionsKey})
+        retirement_keys_[parent_key] = list_keys(source_, parent_key, 1);
+      auto previous_names = std::exchange(names, list_all_names(source_));
+      KeyList name_hashes;
+      for (const auto& [name_hash, versions] : names) {
+        const bool is_changed =
+            !previous_names.contains(name_hash) || previous_names.at(name_hash) != versions;
+        if (is_changed && !finished_hashes_.contains(name_hash)) name_hashes.push_back(name_hash);
+      }
+      auto previous_deletions = std::exchange(deletions_, {});
+      visit_in_parallel(name_hashes, kRecordThreadCount, std::bind_front(&ShardCopier::copy_name, this));
+      const bool is_last_pass = deletions_.empty() || pass_count == kMaximumAttemptCount;
+      if (is_last_pass) {
+        for (const ShardEntry& entry : std::views::values(deletions_)) add_uncopied_shard(entry);
+      }
+      deletions_.merge(previous_deletions);
+      if (is_last_pass) return names;
+    }
+  }
+
+  // The entry of a damaged record is empty, and may be any shard.
+  void add_uncopied_shard(const ShardEntry& entry) {
+    has_unknown_uncopied_shard_ |= entry.object.empty();
+    std::uint64_t& number = uncopied_put_numbers_[get_first_prefix(entry)];
+    number = std::max(number, get_put_number(entry));
+  }
+
+  // Whether the destination lacks a shard in whose favor deleted_entry may have been deleted.
+  bool lacks_successor(const ShardEntry& deleted_entry) const {
+    if (has_unknown_uncopied_shard_ || deleted_entry.object.empty()) return !uncopied_put_numbers_.empty();
+    const auto number = uncopied_put_numbers_.find(get_first_prefix(deleted_entry));
+    return number != uncopied_put_numbers_.end() && number->second >= get_put_number(deleted_entry);
+  }
+
+  // The collector may remove a version while it is copied, so an error counts only if it repeats for one
+  // version.
+  void copy_name(const std::string& name_hash) {
+    NameState state;
+    for (int attempt_count = 1;; ++attempt_count) {
+      const NameState previous_state = state;
+      const std::optional<Error> error = copier_.try_job([&] {
+        const NameVersions versions = list_name_versions(source_, name_hash);
+        state = read_durable_states(source_, {{name_hash, versions}}).at(name_hash);
+        if (state == NameState()) return;
+        require_no_later_version(name_hash, state);
+        state.entry ? copy_entry(*state.entry) : read_tombstone(name_hash, state.version);
+        if (!state.version.empty()) copy_replaced_inline_payloads(name_hash, versions, state.version);
+      });
+      if (error && (attempt_count == 1 || (state != previous_state && attempt_count < kMaximumAttemptCount)))
+        continue;
+      const std::scoped_lock lock(mutex_);
+      if (error || state.entry) finished_hashes_.insert(name_hash);
+      if (!error) return;
+      if (state.entry || state.version.empty()) add_uncopied_shard(state.entry.value_or(ShardEntry()));
+      const std::string subject =
+          state.entry ? fmt::format("shard '{}'", state.entry->object) : "a shard's name";
+      return copier_.report_error(subject, Error(error->get_code(), "{}: {}", subject, error->what()));
+    }
+  }
+
+  // Otherwise a restore would not give the source's version. Legacy records have only their times.
+  void require_no_later_version(const std::string& name_hash, const NameState& state) const {
+    const NameVersions versions = list_name_versions(destination_, name_hash);
+    bool has_later_version = versions.upper_bound(state.version) != versions.end() &&
+                             read_name_state(destination_, name_hash, versions).version > state.version;
+    if (versions.empty() && state.version <= kLegacyVersion) {
+      const std::optional<ShardEntry> entry =
+          state.entry ? state.entry
+                      : load_intact_record<ShardEntry>(
+                            source_, format_version_key(name_hash, state.version, kTombstoneSuffix));
+      const auto copied_entry =
+          load_intact_record<ShardEntry>(destination_, join_key(kShardNamesKey, name_hash));
+      has_later_version =
+          entry && !entry->object.empty() && copied_entry && copied_entry->put_time > entry->put_time;
+    }
+    if (has_later_version)
+      throw Error(ErrorCode::kAlreadyExists,
+                  "the destination has a later put or deletion of it: repeat that at the source, or copy to "
+                  "an empty store");
+  }
+
+  Bytes read_source_record(const std::string& key) const {
+    std::optional<Bytes> record = source_.read_record(key);
+    if (!record) throw Error(ErrorCode::kNotFound, "{} does not exist", source_.format_location(key));
+    unwrap_record(source_.format_location(key), *record);
+    return *std::move(record);
+  }
+
+  void write_changed_record(const std::string& key, const Bytes& record) const {
+    if (copier_.read_intact_record(destination_, key) != record) copier_.write_record(key, record);
+  }
+
+  void copy_entry(const ShardEntry& entry) {
+    const std::string key = format_entry_key(entry);
+    const Bytes bytes = read_source_record(key);
+    auto record = decode_record<NameRecord>(key, bytes);  // A legacy record may have been replaced since.
+    if (!record.is_inline) copy_payload(record.content.payload_sha256);
+    if (entry.version.empty()) return write_changed_record(key, bytes);
+    if (copier_.read_intact_record(destination_, key) == bytes) return;
+    exclude_outdated_gateways(destination_);
+    if (destination_.find_absent_objects({key}).empty()) return destination_.replace_record(key, bytes);
+    write_shard_version(destination_, entry, std::move(record.inline_payload));
+  }
+
+  void read_tombstone(const std::string& name_hash, const std::string& version) {
+    const std::string key = format_version_key(name_hash, version, kTombstoneSuffix);
+    // If the record is damaged, its key still deletes the version.
+    const std::optional<ShardEntry> entry = load_intact_record<ShardEntry>(source_, key, ShardEntry());
+    if (!entry) throw Error(ErrorCode::kNotFound, "{} does not exist", source_.format_location(key));
+    const std::scoped_lock lock(mutex_);
+    deletions_.emplace(key, *entry);
+  }
+
+  void write_tombstone(const std::string& key, const ShardEntry& entry) const {
+    const auto write_record = [&] {
+      exclude_outdated_gateways(destination_);
+      if (!copier_.read_intact_record(destination_, key)) copier_.write_record(key, encode_record(entry));
+    };
+    if (try_write(write_record)) return;
+    remove_name_records(destination_, entry, {});
+    write_record();
+  }
+
+  // Pending pulls may need them after a move.
+  void copy_replaced_inline_payloads(const std::string& name_hash, const NameVersions& versions,
+                                     const std::string& current_version) const {
+    KeyList keys{join_key(kShardNamesKey, name_hash)};
+    for (const auto& [version, records] : versions) {
+      if (records.has_put && (version < current_version || records.has_tombstone))
+        keys.push_back(format_version_key(name_hash, version, kPutRecordSuffix));
+    }
+    for (const std::string& key : keys) {
+      const std::optional<Bytes> record = copier_.read_intact_record(source_, key);
+      if (record && decode_record<ShardEntry>(key, *record).is_inline) write_changed_record(key, *record);
+    }
+  }
+
+  // On return, the copy that the destination's readers prefer is intact.
+  void copy_payload(const Sha256Digest& sha256) {
+    PayloadPartition& partition = payload_partitions_.at(sha256.front() % payload_partitions_.size());
+    const std::scoped_lock lock(partition.mutex);
+    const CondemnedKeys condemned = load_condemned_keys(destination_);  // By another copy.
+    if (partition.verified_digests.contains(sha256) && is_payload_retained(destination_, sha256, condemned))
+      return;
+    KeyList keys = list_location_keys(destination_, sha256);
+    const auto intact_key = std::ranges::find_if(
+        keys, [&](const std::string& key) { return is_destination_copy_intact(key, sha256, condemned); });
+    std::string copied_key;
+    if (intact_key == keys.end()) {
+      read_any_copy(source_, sha256, [&](const std::string& key, const LocationRecord& location) {
+        copy_location(key, location, sha256);
+        copied_key = key;
+      });
+    }
+    for (const std::string& key : std::ranges::subrange(keys.begin(), intact_key)) {
+      if (key != copied_key && key != keys.back()) remove_location(destination_, key);
+    }
+    partition.verified_digests.insert(sha256);
+  }
+
+  // A failed request says nothing about a remote object's bytes.
+  bool is_destination_copy_intact(const std::string& key, const Sha256Digest& sha256,
+                                  const CondemnedKeys& condemned) const {
+    bool is_intact = false;
+    const std::optional<Error> error = copier_.try_job([&] {
+      const auto location = load_record<LocationRecord>(destination_, key);
+      if (!location || !is_location_retained(destination_, key, condemned)) return;
+      verify_copy(destination_, *location, sha256);
+      is_intact = true;
+    });
+    if (error && !is_data_lost(*error) && destination_.is_remote()) throw Error(*error);
+    return is_intact;
+  }
+
+  void copy_location(const std::string& key, const LocationRecord& location, const Sha256Digest& sha256) {
+    if (key.starts_with(kShardCopiesKey)) exclude_outdated_gateways(destination_);
+    if (!location.is_inline()) {
+      copier_.copy_object({location.payload_key, sha256});
+      copier_.copy_object(
+          {location.chain_key, compute_chain_sha256(destination_, location.payload_key, sha256)});
+    }
+    write_changed_record(key, encode_record(location));
+  }
+
+  // Those of pending pulls, deltas and recompression. No shard is lost with one, and the collector may be
+  // removing it.
+  void copy_unnamed_payloads() {
+    KeyList keys;
+    const LocationKeys locations = list_all_locations(source_);
+    for (const KeyList& copy_keys : std::views::values(locations)) keys.push_back(copy_keys.front());
+    visit_in_parallel(keys, kRecordThreadCount, [&](const std::string& key) {
+      const Sha256Digest sha256 = parse_digest(parse_revision_name(Path(key).filename())->digest);
+      const std::optional<Error> error = copier_.try_job([&] { copy_payload(sha256); });
+      if (error && !is_data_lost(*error)) copier_.report_error(key, *error);
+    });
+  }
+
+  void copy_children(const std::string& parent_key) {
+    // Gateways read only the keys of these. The others describe encodings and bases, or request a collection.
+    const bool is_key_sufficient = parent_key == kShardSequenceKey;
+    const bool has_retirements = retirement_keys_.contains(parent_key);
+    const KeyList keys =
+        has_retirements ? retirement_keys_.at(parent_key) : list_keys(source_, parent_key, 1);
+    visit_in_parallel(keys, kRecordThreadCount, [&](const std::string& key) {
+      copier_.run_job(key, [&] {
+        const std::optional<Bytes> record = copier_.read_intact_record(source_, key);
+        if (record && has_retirements &&
+            std::ranges::any_of(decode_record<Retirement>(key, *record).entries,
+                                std::bind_front(&ShardCopier::lacks_successor, this)))
+          return;  // A gateway would finish this deletion after a restore.
+        if (record) return write_changed_record(key, *record);
+        if (parent_key == kShardDeletionsKey) return copier_.copy_record(key);
+        copier_.copy_expendable_record(key,
+                                       is_key_sufficient ? std::optional(wrap_record({})) : std::nullopt);
+      });
+    });
+  }
+
+  // Release 0.3.0 leaves no tombstone.
+  void apply_legacy_deletions(const std::map<std::string, NameVersions>& source_names) const {
+    KeyList name_hashes = list_legacy_names(destination_);
+    std::erase_if(name_hashes,
+                  [&](const std::string& name_hash) { return source_names.contains(name_hash); });
+    if (name_hashes.empty()) return;
+    for (const std::string& key : retirement_keys_.at(kShardDeletionsKey)) {
+      const Retirement deletion = load_intact_record<Retirement>(source_, key).value_or(Retirement());
+      for (const ShardEntry& entry : deletion.entries) {
+        if (!std::ranges::binary_search(name_hashes, compute_name_hash(entry.object)) ||
+            lacks_successor(entry))
+          continue;
+        const auto copied_entry = load_intact_record<ShardEntry>(destination_, format_name_key(entry.object));
+        if (copied_entry && (*copied_entry == entry || copied_entry->put_time < entry.put_time))
+          destination_.remove_record(format_name_key(entry.object));
+      }
+    }
+  }
+
+  // Content goes if no name of the destination uses it, and the source no longer has it.
+  void remove_obsolete_keys() {
+    const auto is_in_source = [&](const std::string& key) {
+      return source_.find_absent_objects({key}).empty();
+    };
+    for (const std::string parent_key : kTransientParentKeys) {
+      KeyList keys = list_keys(destination_, parent_key, 1);
+      if (parent_key == kShardSequenceKey && !keys.empty()) keys.pop_back();
+      visit_in_parallel(keys, kRecordThreadCount, [&](const std::string& key) {
+        if (!is_in_source(key)) destination_.remove_record(key);
+      });
+    }
+    const auto get_usage = [&] {
+      ShardUsage usage;
+      for (const auto& [sha256, keys] : list_all_locations(source_)) usage.payload_digests.insert(sha256);
+      return usage;
+    };
+    if (const std::optional<Error> error =
+            copier_.try_job([&] { sweep_unused_keys(destination_, get_usage, is_in_source); }))
+      throw Error(error->get_code(), "cannot remove unused content from {}: {}",
+                  destination_.format_location("shards"), error->what());
+  }
+
+  struct PayloadPartition {
+    std::mutex mutex;  // Names can share a payload, which one thread copies.
+    std::set<Sha256Digest> verified_digests;
+  };
+
+  StoreCopier& copier_;
+  ObjectStore& source_ = copier_.get_source();
+  ObjectStore& destination_ = copier_.get_destination();
+  std::array<PayloadPartition, kObjectThreadCount> payload_partitions_;
+  // The keys of Retirement records, by parent key. They are listed before the names, because a later record
+  // may delete a shard in favor of one that the listing of the names lacks.
+  std::map<std::string, KeyList> retirement_keys_;
+  std::mutex mutex_;                             // Guards the remaining members while copy_name() runs.
+  std::set<std::string> finished_hashes_;        // Of the names that are copied, or reported as errors.
+  std::map<std::string, ShardEntry> deletions_;  // By the key of the tombstone.
+  std::map<std::string, std::uint64_t> uncopied_put_numbers_;  // The highest, by get_first_prefix().
+  bool has_unknown_uncopied_shard_ = false;
+};
+
+}  // namespace
+
+void copy_shards(StoreCopier& copier) { ShardCopier(copier).copy_shards(); }
+
+}  // namespace obt

@@ -1,0 +1,175 @@
+#include "archive/backup/store_copier.h"
+
+#include "archive/recovery/archive_identity.h"
+#include "base/core/parallel_jobs.h"
+#include "format/manifest/hash_chain.h"
+
+namespace obt {
+namespace {
+
+// Parts grow, so that an object of unknown size reaches 4 TB within kMaximumPartCount.
+constexpr std::size_t kPartsPerSizeStep = 100;
+
+Sha256Digest compute_object_sha256(ObjectStore& store, const ObjectDescriptor& descriptor) {
+  return compute_streamed_sha256([&](const ByteSink& sink) { store.read_object(descriptor, sink); });
+}
+
+}  // namespace
+
+KeyList list_keys(ObjectStore& store, const std::string& key, int depth) {
+  if (depth == 0) return {key};
+  KeyList keys;
+  for (const std::string& name : store.list_children(key))
+    std::ranges::move(list_keys(store, fmt::format("{}/{}", key, name), depth - 1), std::back_inserter(keys));
+  return keys;
+}
+
+void visit_in_parallel(const KeyList& keys, int thread_count,
+                       const std::function<void(const std::string&)>& visitor) {
+  run_parallel_jobs(
+      keys.size(), [&](std::size_t index) { visitor(keys[index]); }, thread_count);
+}
+
+std::optional<Error> StoreCopier::try_job(const BlockingJob& job) const {
+  try {
+    job();
+    return std::nullopt;
+  } catch (const Error& error) {
+    for (ObjectStore* store : {&source_, &destination_}) store->list_children(kIdCopiesKey);
+    return error;
+  }
+}
+
+void StoreCopier::run_job(const std::string& key, const BlockingJob& job) {
+  if (const std::optional<Error> error = try_job(job)) report_error(key, *error);
+}
+
+void StoreCopier::report_error(const std::string& key, const Error& error) {
+  const std::string cause = error.what();
+  if (error.get_code() == ErrorCode::kStorageExhausted) is_destination_full_ = true;
+  const std::scoped_lock lock(mutex_);
+  result_.errors.push_back(cause.find(key) == std::string::npos
+                               ? fmt::format("{}: {}", source_.format_location(key), cause)
+                               : cause);
+}
+
+void StoreCopier::copy_object(ObjectDescriptor descriptor) {
+  const bool is_hash_known = descriptor.sha256 != Sha256Digest{};
+  if (!is_hash_known) descriptor.sha256 = compute_object_sha256(source_, descriptor);
+  if (!destination_.find_absent_objects({descriptor.key}).empty()) return write_object(descriptor);
+  if (is_destination_intact(descriptor)) return;
+  if (!is_hash_known) {
+    throw Error(ErrorCode::kAlreadyExists,
+                "{} and {} differ, and no record has their SHA-256: delete the damaged one",
+                source_.format_location(descriptor.key), destination_.format_location(descriptor.key));
+  }
+  check_source_hash(descriptor, compute_object_sha256(source_, descriptor));
+  destination_.remove_object(descriptor.key);
+  write_object(descriptor);
+}
+
+// A failed request, or an archived storage class, says nothing about a remote object's bytes.
+bool StoreCopier::is_destination_intact(const ObjectDescriptor& descriptor) const {
+  Sha256Digest sha256{};
+  const std::optional<Error> error =
+      try_job([&] { sha256 = compute_object_sha256(destination_, descriptor); });
+  if (error && destination_.is_remote()) throw Error(ErrorCode::kIo, "{}", error->what());
+  return sha256 == descriptor.sha256;
+}
+
+void StoreCopier::check_source_hash(const ObjectDescriptor& descriptor, const Sha256Digest& sha256) const {
+  if (sha256 == descriptor.sha256) return;
+  throw Error(ErrorCode::kMalformedData, "{} is corrupt: sha256={}, expected {}",
+              source_.format_location(descriptor.key), format_hex(sha256), format_hex(descriptor.sha256));
+}
+
+void StoreCopier::write_object(const ObjectDescriptor& descriptor) {
+  if (!source_.find_absent_objects({descriptor.key}).empty())
+    throw Error(ErrorCode::kNotFound, "{} does not exist", source_.format_location(descriptor.key));
+  const std::string staging_name = destination_.create_staging_name();
+  std::uint64_t size_bytes = 0;
+  try {
+    const std::unique_ptr<ObjectWriter> writer = destination_.begin_object(staging_name, descriptor);
+    size_bytes = write_parts(descriptor, *writer);
+    destination_.run_jobs(writer->begin_unpacking());
+    if (!destination_.expose_object(writer->finish_object(), StagingOrigin::kThisProcess))
+      throw Error(ErrorCode::kAlreadyExists, "cannot create {}",
+                  destination_.format_location(descriptor.key));
+  } catch (const Error& error) {
+    destination_.discard_staging(staging_name);
+    // S3 accepts tar archives that cannot be unpacked. A directory store reads such a file as the directory.
+    if (!descriptor.is_directory || error.get_code() != ErrorCode::kInvalidArgument) throw;
+    return write_object({descriptor.key, descriptor.sha256});
+  }
+  destination_.discard_staging(staging_name);
+  const std::scoped_lock lock(mutex_);
+  ++result_.copied_count;
+  result_.copied_bytes += size_bytes;
+}
+
+std::uint64_t StoreCopier::write_parts(const ObjectDescriptor& descriptor, ObjectWriter& writer) const {
+  Sha256Hasher hasher;
+  Bytes part;
+  std::size_t part_index = 0;
+  std::uint64_t offset = 0;
+  const auto flush_part = [&] {
+    writer.write_part(part_index++, offset, part);
+    offset += part.size();
+    part.clear();
+  };
+  source_.read_object(descriptor, [&](ByteView bytes) {
+    hasher.append_bytes(bytes);
+    while (!bytes.empty()) {
+      const std::size_t part_bytes = kMinimumPartBytes * (1 + part_index / kPartsPerSizeStep);
+      const ByteView head = bytes.first(std::min(bytes.size(), part_bytes - part.size()));
+      part.insert(part.end(), head.begin(), head.end());
+      bytes = bytes.subspan(head.size());
+      if (part.size() == part_bytes) flush_part();
+    }
+  });
+  if (!part.empty() || part_index == 0) flush_part();
+  check_source_hash(descriptor, hasher.get_digest());
+  return offset;
+}
+
+std::optional<Bytes> StoreCopier::read_intact_record(ObjectStore& store, const std::string& key) const {
+  std::optional<Bytes> record;
+  const std::optional<Error> error = try_job([&] {
+    record = store.read_record(key);
+    if (record) unwrap_record(key, *record);
+  });
+  if (!error) return record;
+  log_damaged_record(store.format_location(key), *error);
+  return std::nullopt;
+}
+
+void StoreCopier::write_record(const std::string& key, ByteView bytes) const {
+  if (!destination_.create_record(key, bytes)) destination_.replace_record(key, bytes);
+}
+
+void StoreCopier::copy_record(const std::string& key) const {
+  if (read_intact_record(destination_, key)) return;
+  const std::optional<Bytes> record = source_.read_record(key);
+  if (!record) return;
+  unwrap_record(key, *record);
+  write_record(key, *record);
+}
+
+void StoreCopier::copy_expendable_record(const std::string& key,
+                                         const std::optional<Bytes>& substitute) const {
+  try {
+    copy_record(key);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kMalformedData) throw;
+    log_damaged_record(source_.format_location(key), error);
+    if (substitute) write_record(key, *substitute);
+  }
+}
+
+void StoreCopier::remove_file(const std::string& key) {
+  destination_.remove_object(key);
+  const std::scoped_lock lock(mutex_);
+  ++result_.removed_count;
+}
+
+}  // namespace obt

@@ -1,0 +1,70 @@
+// The operations that every part of an archive's copy uses, and its result.
+#pragma once
+
+#include <mutex>
+
+#include "archive/object_store/object_store.h"
+
+namespace obt {
+
+inline constexpr int kRecordThreadCount = 32;  // A record's time is the latency of the store.
+inline constexpr int kObjectThreadCount = 8;
+
+struct ArchiveCopyResult {
+  std::uint64_t copied_count = 0;  // Files, bases and shard data.
+  std::uint64_t copied_bytes = 0;
+  std::uint64_t removed_count = 0;  // Files whose deletion the source has recorded.
+  std::vector<std::string> errors;  // One for each object of which the destination has no intact copy.
+};
+
+using KeyList = std::vector<std::string>;
+using CopyErrors = std::map<std::string, Error>;  // By key.
+
+KeyList list_keys(ObjectStore& store, const std::string& key, int depth);  // `depth` levels below `key`.
+void visit_in_parallel(const KeyList& keys, int thread_count,
+                       const std::function<void(const std::string&)>& visitor);
+
+// Methods block, are thread-safe and throw Error.
+class StoreCopier {
+ public:
+  StoreCopier(ObjectStore& source, ObjectStore& destination) : source_(source), destination_(destination) {}
+
+  ObjectStore& get_source() const { return source_; }
+  ObjectStore& get_destination() const { return destination_; }
+
+  // Returns the error of `job`. Throws it instead if a whole store has failed, which ends the copy.
+  std::optional<Error> try_job(const BlockingJob& job) const;
+  void run_job(const std::string& key, const BlockingJob& job);  // Reports the error of try_job().
+  void report_error(const std::string& key, const Error& error);
+
+  // On return, the destination's object has descriptor.sha256. An existing one is read, and is replaced only
+  // if it is damaged and the source's is intact. If that hash is zero, the object is only created or
+  // compared. Throws kNotFound if the source lacks the object, and kMalformedData if it is corrupt there.
+  void copy_object(ObjectDescriptor descriptor);
+  // Returns nullopt if the record is absent, unreadable or fails its checksum.
+  std::optional<Bytes> read_intact_record(ObjectStore& store, const std::string& key) const;
+  void write_record(const std::string& key, ByteView bytes) const;  // Creates or replaces the destination's.
+  // For a write-once record. It keeps an intact copy, and ignores a record that the source lacks.
+  void copy_record(const std::string& key) const;
+  // For a record that no file or shard needs the content of. If both copies are damaged, the destination gets
+  // `substitute`, or without one is left as it is.
+  void copy_expendable_record(const std::string& key, const std::optional<Bytes>& substitute) const;
+  void remove_file(const std::string& key);  // From the destination.
+
+  bool is_destination_full() const { return is_destination_full_; }
+  ArchiveCopyResult take_result() { return std::move(result_); }
+
+ private:
+  bool is_destination_intact(const ObjectDescriptor& descriptor) const;
+  void check_source_hash(const ObjectDescriptor& descriptor, const Sha256Digest& sha256) const;
+  void write_object(const ObjectDescriptor& descriptor);
+  std::uint64_t write_parts(const ObjectDescriptor& descriptor, ObjectWriter& writer) const;
+
+  ObjectStore& source_;
+  ObjectStore& destination_;
+  std::mutex mutex_;
+  ArchiveCopyResult result_;
+  std::atomic<bool> is_destination_full_ = false;
+};
+
+}  // namespace obt

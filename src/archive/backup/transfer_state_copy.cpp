@@ -1,0 +1,136 @@
+#include "archive/backup/transfer_state_copy.h"
+
+#include <charconv>
+#include <ranges>
+
+#include "archive/publication/base_store.h"
+#include "archive/publication/spilled_payload.h"
+#include "archive/shards/shard_records.h"
+#include "format/manifest/base_key.h"
+
+namespace obt {
+namespace {
+
+constexpr const char* kPlansKey = "plans";
+
+struct StoredBase {
+  std::string stream_key;
+  BaseKey base;
+};
+
+std::map<std::string, StoredBase> list_stored_bases(ObjectStore& store) {
+  std::map<std::string, StoredBase> bases;
+  for (const std::string& owner : list_base_owners(store)) {
+    for (const std::string& stream : list_base_streams(store, owner)) {
+      const BaseStore base_store(store, owner, stream);
+      for (const BaseKey& base : base_store.list_bases())
+        bases[format_base_key(owner, stream, format_base_label(base.sequence, base.sha256))] = {
+            base_store.format_stream_key(), base};
+    }
+  }
+  return bases;
+}
+
+// A gateway makes a base again from its visible file, so damage matters only if that is gone.
+void copy_bases(StoreCopier& copier, const ArchiveFileCopy& files) {
+  const std::map<std::string, StoredBase> bases = list_stored_bases(copier.get_source());
+  const auto keys = std::views::keys(bases);
+  visit_in_parallel({keys.begin(), keys.end()}, kObjectThreadCount, [&](const std::string& key) {
+    const Sha256Digest& sha256 = bases.at(key).base.sha256;
+    const std::optional<Error> error = copier.try_job([&] { copier.copy_object({key, sha256}); });
+    if (error && !files.is_content_settled(sha256) && copier.get_source().find_absent_objects({key}).empty())
+      copier.report_error(key, *error);
+  });
+}
+
+void remove_obsolete_bases(StoreCopier& copier, const ArchiveFileCopy& files) {
+  const std::map<std::string, StoredBase> copies = list_stored_bases(copier.get_destination());
+  const std::map<std::string, StoredBase> originals = list_stored_bases(copier.get_source());
+  std::map<std::string, std::uint64_t> newest_sequences;  // By stream key.
+  for (const auto& [key, original] : originals) {
+    std::uint64_t& sequence = newest_sequences[original.stream_key];
+    if (copies.contains(key)) sequence = std::max(sequence, original.base.sequence);
+  }
+  for (const auto& [key, copy] : copies) {
+    if (!originals.contains(key) && (files.is_content_settled(copy.base.sha256) ||
+                                     copy.base.sequence < newest_sequences[copy.stream_key]))
+      copier.get_destination().remove_object(key);
+  }
+}
+
+bool is_decided_chunk(const LogContents& logs, const std::string& key) {
+  const std::optional<SpillChunk> chunk = parse_chunk_name(Path(key).filename());
+  return chunk && logs.decided_ids.contains(chunk->descriptor.id);
+}
+
+void remove_superseded_plans(StoreCopier& copier) {
+  ObjectStore& destination = copier.get_destination();
+  std::map<std::uint64_t, std::string> keys;  // By version.
+  for (const std::string& name : destination.list_children(kPlansKey)) {
+    std::uint64_t version = 0;
+    std::from_chars(name.data(), name.data() + name.size(), version);
+    if (std::to_string(version) == name) keys[version] = fmt::format("{}/{}", kPlansKey, name);
+  }
+  if (keys.empty() || !copier.read_intact_record(destination, keys.rbegin()->second)) return;
+  keys.erase(keys.rbegin()->first);
+  for (const std::string& key : std::views::values(keys)) destination.remove_record(key);
+}
+
+}  // namespace
+
+void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files) {
+  copy_bases(copier, files);
+  KeyList keys = list_keys(copier.get_source(), kSpillKey, 2);
+  std::erase_if(keys, [&](const std::string& key) { return is_decided_chunk(logs, key); });
+  std::ranges::move(list_keys(copier.get_source(), kPlansKey, 1), std::back_inserter(keys));
+  visit_in_parallel(keys, kRecordThreadCount,
+                    [&](const std::string& key) { copier.run_job(key, [&] { copier.copy_record(key); }); });
+  const auto copy_children = [&](const char* parent_key, const std::optional<Bytes>& substitute) {
+    visit_in_parallel(list_keys(copier.get_source(), parent_key, 1), kRecordThreadCount,
+                      [&](const std::string& key) {
+                        copier.run_job(key, [&] { copier.copy_expendable_record(key, substitute); });
+                      });
+  };
+  copy_children("restores", std::nullopt);           // Gateways discard a damaged claim.
+  copy_children("decommissioned", wrap_record({}));  // They read only the keys.
+}
+
+bool remove_collected_bases(StoreCopier& copier, const std::set<Sha256Digest>& digests) {
+  std::set<std::string> keys;
+  for (const auto& [key, copy] : list_stored_bases(copier.get_destination())) {
+    if (digests.contains(copy.base.sha256)) keys.insert(key);
+  }
+  const std::set<std::string> collected_keys = copier.get_source().find_absent_objects(keys);
+  for (const std::string& key : collected_keys) copier.get_destination().remove_object(key);
+  return !collected_keys.empty();
+}
+
+void remove_damaged_records(ObjectStore& store) {
+  std::vector<BlockingJob> jobs;
+  for (const char* parent_key : {kPlansKey, kShardDeletionsKey}) {
+    for (const std::string& key : list_keys(store, parent_key, 1)) {
+      jobs.emplace_back([&store, key] {
+        const std::optional<Bytes> record = store.read_record(key);
+        try {
+          if (record) unwrap_record(key, *record);
+        } catch (const Error& error) {
+          log_damaged_record(store.format_location(key), error);
+          if (store.read_record(key) == record) store.remove_record(key);  // The response was not at fault.
+        }
+      });
+    }
+  }
+  store.run_jobs(jobs);
+}
+
+// Gateways remove the restore claims of finished pulls, also in a restored store.
+void remove_obsolete_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files) {
+  remove_obsolete_bases(copier, files);
+  remove_superseded_plans(copier);
+  visit_in_parallel(list_keys(copier.get_destination(), kSpillKey, 2), kRecordThreadCount,
+                    [&](const std::string& key) {
+                      if (is_decided_chunk(logs, key)) copier.get_destination().remove_record(key);
+                    });
+}
+
+}  // namespace obt

@@ -1,0 +1,291 @@
+#include "archive/files/catalog_indexer.h"
+
+#include "archive/publication/publication_log.h"
+#include "archive/shards/shard_records.h"
+#include "archive/status/status_text.h"
+
+namespace obt {
+namespace {
+
+constexpr ProblemKind kFileMissing{"file_missing", Severity::kCritical};
+constexpr ProblemKind kCatalogIncomplete{"catalog_incomplete", Severity::kWarning};
+constexpr const char* kCompletionSource = "is_complete";
+constexpr Duration kIndexInterval = 1h;
+constexpr Duration kLogWaitInterval = 20ms;
+constexpr Duration kTickInterval = 1s;
+constexpr Duration kFileCheckInterval = 5s;
+// A file that stays wrong is hashed again at this average rate.
+constexpr BitRate kRehashingRate = BitRate::from_mbps(800);
+constexpr std::size_t kPageSize = 256;
+// A restated deletion usually stays for good, and each check of it costs one request to a remote store.
+constexpr std::size_t kRemoteRestatedPageSize = 16;
+
+std::string format_log_source(const std::string& node_name, std::uint64_t epoch) {
+  return epoch == 0 ? "log/" + node_name : fmt::format("log/{}/{}", node_name, epoch);
+}
+
+// The log does not record that a missing file has returned, so an older record of its loss must not replace
+// the stored status.
+void keep_returned_files(ObjectStore& store, std::vector<CatalogRow>& rows) {
+  std::set<std::string> keys;
+  for (const CatalogRow& row : rows) {
+    if (row.status.is_missing) keys.insert(format_file_key(row.status));
+  }
+  if (keys.empty()) return;
+  const std::set<std::string> absent_keys = store.find_absent_objects(keys);
+  for (CatalogRow& row : rows) {
+    if (row.status.is_missing && !absent_keys.contains(format_file_key(row.status)) &&
+        confirm_returned_file(store, row.status))
+      row.is_amendment = row.ends_loss = false;
+  }
+}
+
+// The database selects the page. An amendment that has not reached it takes precedence in the statuses.
+std::vector<TransferStatus> read_next_statuses(const Catalog& catalog, CatalogQuery& query) {
+  query.limit = kPageSize;
+  CatalogPage page = catalog.list_statuses(query);
+  query.before = page.is_truncated ? std::optional(page.statuses.front().id) : std::nullopt;
+  for (TransferStatus& status : page.statuses) status = catalog.read_status(status.id).value_or(status);
+  std::erase_if(page.statuses, [](const TransferStatus& status) { return !is_final(status.state); });
+  return std::move(page.statuses);
+}
+
+RetryOptions create_retry_options(std::string subject, std::string action) {
+  return {.problem_kind = kCatalogIncomplete,
+          .subject = std::move(subject),
+          .action = std::move(action),
+          .remedy = "Check the store and the data directory."};
+}
+
+}  // namespace
+
+std::uint64_t read_indexed_end(const Catalog& catalog, ObjectStore& store, const std::string& node_name) {
+  return catalog.read_position(format_log_source(node_name, store.find_log_registry()->get_epoch()->number));
+}
+
+void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_name, Range indices,
+               const Catalog::Visitor& visitor) {
+  const RecordLog log = open_log(store, format_log_key(Direction::kPush, node_name));
+  LogPosition position{.next_index = indices.begin, .epoch = store.find_log_registry()->get_epoch()->number};
+  for (bool is_at_end = false; !is_at_end && position.next_index < indices.end;) {
+    LogSegment<CommitRecord> segment = log.read_records<CommitRecord>(position);
+    is_at_end = segment.is_at_end;
+    position = {segment.snapshot_index.value_or(segment.end.next_index), std::nullopt, segment.end.epoch};
+    for (; position.next_index > indices.end && !segment.records.empty(); --position.next_index)
+      segment.records.pop_back();
+    CatalogChange change{.positions = {{format_log_source(node_name, position.epoch), position.next_index}}};
+    for (const CommitRecord& commit : segment.records) {
+      for (const Decision& decision : commit.decisions) {
+        const std::optional<PublicationOutcome> outcome = to_outcome(decision, node_name, store);
+        if (!outcome) continue;
+        const bool is_amendment = outcome->is_missing || outcome->state == TransferState::kRecovered;
+        // A loss that is in memory too must end through amend_status(), which changes both.
+        const bool ends_loss =
+            !catalog.find_status(outcome->manifest.id).value_or(TransferStatus()).is_missing;
+        change.rows.push_back(
+            {.status = describe_outcome(*outcome), .is_amendment = is_amendment, .ends_loss = ends_loss});
+        visitor(change.rows.back().status);
+      }
+    }
+    keep_returned_files(store, change.rows);
+    catalog.apply_change(change);
+  }
+}
+
+void index_new_records(Catalog& catalog, ObjectStore& store, const std::string& node_name) {
+  index_log(catalog, store, node_name, {read_indexed_end(catalog, store, node_name), UINT64_MAX},
+            [](const TransferStatus&) {});
+}
+
+std::vector<TransferStatus> list_next_page(const Catalog& catalog, CatalogQuery& query) {
+  std::vector<TransferStatus> statuses = read_next_statuses(catalog, query);
+  std::erase_if(statuses, [&](const TransferStatus& status) {
+    return !query.states.contains(get_reported_state(status));
+  });
+  return statuses;
+}
+
+bool has_deleted_pushes(const Catalog& catalog, const std::string& node_name) {
+  const CatalogQuery query{.node_name = node_name,
+                           .direction = Direction::kPush,
+                           .states = {TransferState::kVisible},
+                           .is_deleted = true,
+                           .limit = 1};
+  return !catalog.list_statuses(query).statuses.empty();
+}
+
+CatalogIndexer::CatalogIndexer(EventLoop& loop, ProblemRegistry& problems, Catalog& catalog,
+                               std::shared_ptr<ObjectStore> store, Publisher& publisher,
+                               std::string gateway_name)
+    : loop_(loop),
+      problems_(problems),
+      catalog_(catalog),
+      store_(std::move(store)),
+      publisher_(publisher),
+      gateway_name_(std::move(gateway_name)),
+      index_job_(loop, problems, create_retry_options(kPublicationLogsKey, "index the publication logs"),
+                 [this] { return prepare_indexing(); }),
+      removal_job_(loop, problems,
+                   {.subject = "removals",
+                    .action = "remove deleted files",
+                    .maximum_retry_delay = kFileCheckInterval},
+                   std::bind_front(&CatalogIndexer::prepare_removal, this)),
+      check_job_(loop, problems, create_retry_options(kDeletionLogKey, "check deleted and missing files"),
+                 [this] { return prepare_file_check(); }) {
+  index_job_.schedule_attempt();
+  tick_timer_.arm_after(kTickInterval);
+}
+
+void CatalogIndexer::index_logs(std::function<void()> callback) {
+  callbacks_.push_back(std::move(callback));
+  index_job_.schedule_attempt();
+}
+
+// It stays behind the publisher, which must be the first to report the outcome of a pending transfer.
+JobAttempt CatalogIndexer::prepare_indexing() {
+  if (!publisher_.has_read_logs()) {
+    index_job_.schedule_attempt(kLogWaitInterval);
+    return {};
+  }
+  const std::uint64_t rebuild_count = catalog_.get_rebuild_count();
+  const auto pending_ids = std::make_shared<std::vector<TransferId>>();
+  const auto index_all_logs = [this, rebuild_count, pending_ids, log_ends = publisher_.list_log_ends()] {
+    for (const std::string& name : store_->list_children(kPublicationLogsKey)) {
+      const Range indices{read_indexed_end(catalog_, *store_, name),
+                          log_ends.contains(name) ? log_ends.at(name) : UINT64_MAX};
+      index_log(catalog_, *store_, name, indices, [&](const TransferStatus& status) {
+        if (!catalog_.has_final_status(status.id) && catalog_.find_status(status.id))
+          pending_ids->push_back(status.id);
+      });
+    }
+    if (catalog_.read_position(kCompletionSource) != 0) return;
+    files_.apply_new_deletions();
+    catalog_.check_rebuild_count(rebuild_count);
+    catalog_.apply_change({.positions = {{kCompletionSource, 1}}});
+  };
+  return {index_all_logs, [this, rebuild_count, pending_ids, callback_count = std::ssize(callbacks_)] {
+            indexed_rebuild_count_ = rebuild_count;
+            index_job_.schedule_attempt(kIndexInterval);
+            check_job_.schedule_attempt(kFileCheckInterval);
+            removal_job_.schedule_attempt();
+            const std::vector callbacks(callbacks_.begin(), callbacks_.begin() + callback_count);
+            callbacks_.erase(callbacks_.begin(), callbacks_.begin() + callback_count);
+            const auto run_callbacks = [callbacks] {
+              for (const auto& callback : callbacks) callback();
+            };
+            // No publisher has reported these outcomes.
+            pending_ids->empty() ? run_callbacks() : catalog_.load_statuses(*pending_ids, run_callbacks);
+          }};
+}
+
+void CatalogIndexer::handle_tick() {
+  tick_timer_.arm_after(kTickInterval);
+  if (!is_complete()) return index_job_.schedule_attempt();
+  for (const NodeId orbital_node : catalog_.list_outdated_nodes())
+    publisher_.refresh_known_node(orbital_node);
+  if (catalog_.get_missing_count() != checked_missing_count_) check_job_.schedule_attempt();
+}
+
+// It is a job of its own, because a store may deny some removals for good.
+JobAttempt CatalogIndexer::prepare_removal() {
+  return {[this] { files_.finish_deletions(); },
+          [this] { removal_job_.schedule_attempt(kFileCheckInterval); }};
+}
+
+JobAttempt CatalogIndexer::prepare_file_check() {
+  checked_missing_count_ = catalog_.get_missing_count();
+  const auto files = std::make_shared<std::vector<TransferStatus>>();
+  const auto query = std::make_shared<CatalogQuery>(missing_query_);
+  const auto displaced_ids = std::make_shared<std::set<TransferId>>();
+  return {[this, files, query, displaced_ids, now = loop_.get_time()] {
+            check_restated_deletions(files_.apply_new_deletions().epoch, now);
+            if (catalog_.get_missing_count() == 0) return query->before.reset();
+            // A file that returns during index_log() is missing only in the database, and is amended again.
+            *files = read_next_statuses(catalog_, *query);
+            std::erase_if(*files,
+                          [](const TransferStatus& file) { return file.is_deleted || file.path.empty(); });
+            files_.mark_absent_files(*files);
+            std::erase_if(*files,
+                          [](const TransferStatus& file) { return file.is_deleted && !file.is_missing; });
+            check_returned_files(*files, now);
+            for (const TransferStatus& file : *files) {
+              if (!files_.list_other_pushes_at_path(file).empty()) displaced_ids->insert(file.id);
+            }
+          },
+          [this, files, query, displaced_ids] {
+            missing_query_ = *query;
+            check_job_.schedule_attempt(query->before ? kTickInterval : kFileCheckInterval);
+            report_missing_files(*files, *displaced_ids, !query->before);
+          }};
+}
+
+// Checks one page, and further ones while files have returned.
+void CatalogIndexer::check_restated_deletions(std::uint64_t epoch, MonotonicTime now) {
+  const std::size_t page_size = store_->is_remote() ? kRemoteRestatedPageSize : kPageSize;
+  for (bool has_more = true; has_more;) {
+    std::vector<TransferStatus> files = catalog_.list_restated_deletions(last_restated_id_, page_size);
+    has_more = files.size() == page_size;
+    last_restated_id_ = has_more ? files.back().id : TransferId();
+    if (files.empty()) return;
+    for (TransferStatus& file : files) {
+      file.is_deleted = false;
+      file.is_missing = true;
+    }
+    files_.mark_absent_files(files);
+    check_returned_files(files, now);
+    std::vector<TransferId> returned_ids;
+    for (const TransferStatus& file : files) {
+      if (!file.is_deleted) returned_ids.push_back(file.id);
+    }
+    // A full store must not stop the check of missing files.
+    if (returned_ids.empty() || !try_write([&] { files_.revoke_restated_deletions(returned_ids, epoch); }))
+      return;
+  }
+}
+
+// Sets is_deleted for those that have something other than their content at their paths.
+void CatalogIndexer::check_returned_files(std::span<TransferStatus> files, MonotonicTime now) {
+  std::erase_if(rehashing_times_, [&](const auto& item) { return item.second <= now; });
+  for (TransferStatus& file : files) {
+    if (file.is_deleted || !file.is_missing) continue;
+    files_.mark_incomplete_files({&file, 1});
+    file.is_deleted |= rehashing_times_.contains(file.id);
+    if (file.is_deleted || confirm_returned_file(*store_, file)) continue;
+    file.is_deleted = true;
+    rehashing_times_[file.id] = now + *compute_transmission_time(file.content->size_bytes, kRehashingRate);
+  }
+}
+
+// is_deleted marks those of `files` that are still missing. Another push has the path of each of
+// displaced_ids.
+void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& files,
+                                          const std::set<TransferId>& displaced_ids, bool is_last_page) {
+  for (const TransferStatus& file : files) {
+    if (!file.is_deleted) {
+      if (catalog_.find_status(file.id).value_or(file).path == file.path)
+        catalog_.amend_status(copy_with_missing_flag(file, false));
+      return_observers.notify_observers();
+      continue;
+    }
+    unchecked_paths_.erase(file.path);
+    missing_paths_.insert(file.path);
+    problems_.report_problem(
+        kFileMissing,
+        {.subject = file.path,
+         .message = fmt::format("{} was published, but the store has lost it", file.path),
+         .remedy = fmt::format("{} run: obt abandon {} --node {}",
+                               displaced_ids.contains(file.id)
+                                   ? "Do not overwrite that path, which has the file of another push, but"
+                                   : "Copy the file to that path, or",
+                               to_string(file.id), gateway_name_)});
+  }
+  if (!is_last_page) return;
+  if (!unchecked_paths_.empty()) return_observers.notify_observers();
+  for (const std::string& path : unchecked_paths_) {
+    problems_.clear_problem(kFileMissing, path);
+    missing_paths_.erase(path);
+  }
+  unchecked_paths_ = missing_paths_;
+}
+
+}  // namespace obt

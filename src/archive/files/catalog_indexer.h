@@ -1,0 +1,67 @@
+// Completes a gateway's catalog from the store: with the batches that the publisher skips, the logs of
+// removed nodes, deletions, and files that an operator has put back.
+#pragma once
+
+#include "archive/files/published_files.h"
+#include "archive/publication/publisher.h"
+#include "base/core/observer_list.h"
+#include "base/core/retried_job.h"
+
+namespace obt {
+
+// Adds the outcomes of the node's batches in `indices` to the catalog. Blocks and throws Error.
+void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_name, Range indices,
+               const Catalog::Visitor& visitor);
+void index_new_records(Catalog& catalog, ObjectStore& store, const std::string& node_name);  // Blocks.
+std::uint64_t read_indexed_end(const Catalog& catalog, ObjectStore& store, const std::string& node_name);
+
+class CatalogIndexer {
+ public:
+  CatalogIndexer(EventLoop& loop, ProblemRegistry& problems, Catalog& catalog,
+                 std::shared_ptr<ObjectStore> store, Publisher& publisher, std::string gateway_name);
+
+  // False until a new or rebuilt catalog has every file.
+  bool is_complete() const { return indexed_rebuild_count_ == catalog_.get_rebuild_count(); }
+  // Calls back once the catalog has the outcomes of every batch before the publisher's positions.
+  void index_logs(std::function<void()> callback);
+
+  ObserverList<> return_observers;  // A missing file is visible again, or deleted.
+
+ private:
+  JobAttempt prepare_indexing();
+  JobAttempt prepare_removal();
+  JobAttempt prepare_file_check();
+  void handle_tick();
+  void check_returned_files(std::span<TransferStatus> files, MonotonicTime now);  // Blocks.
+  void check_restated_deletions(std::uint64_t epoch, MonotonicTime now);          // Blocks.
+  void report_missing_files(const std::vector<TransferStatus>& files,
+                            const std::set<TransferId>& displaced_ids, bool is_last_page);
+
+  EventLoop& loop_;
+  ProblemRegistry& problems_;
+  Catalog& catalog_;
+  const std::shared_ptr<ObjectStore> store_;
+  Publisher& publisher_;
+  const std::string gateway_name_;
+  const PublishedFiles files_{catalog_, store_};
+  std::optional<std::uint64_t> indexed_rebuild_count_;
+  std::vector<std::function<void()>> callbacks_;
+  // Missing files are checked a page at a time.
+  CatalogQuery missing_query_{.states = {TransferState::kFailed}};
+  std::set<std::string> missing_paths_;
+  std::set<std::string> unchecked_paths_;  // Those of missing_paths_ that no page of this round has had.
+  std::uint64_t checked_missing_count_ = 0;
+  std::map<TransferId, MonotonicTime> rehashing_times_;  // Only for check_returned_files().
+  TransferId last_restated_id_;  // Only for check_restated_deletions(): the end of its previous page.
+  RetriedJob index_job_;
+  RetriedJob removal_job_;
+  RetriedJob check_job_;
+  Timer tick_timer_{loop_, [this] { handle_tick(); }};
+};
+
+// Returns the page of final statuses that `query` selects, and moves the query to the next page, or after the
+// last to the first. Blocks and throws Error.
+std::vector<TransferStatus> list_next_page(const Catalog& catalog, CatalogQuery& query);
+bool has_deleted_pushes(const Catalog& catalog, const std::string& node_name);  // Of any node, if empty.
+
+}  // namespace obt

@@ -1,0 +1,703 @@
+#include "archive/files/published_files.h"
+
+#include <spdlog/spdlog.h>
+
+#include "archive/files/catalog_indexer.h"
+#include "archive/files/deletion_record.h"
+#include "archive/files/restore_claims.h"
+#include "archive/publication/publication_log.h"
+#include "archive/shards/shard_records.h"
+#include "archive/status/status_text.h"
+#include "base/core/deferred_error.h"
+#include "format/manifest/base_file.h"
+#include "format/manifest/hash_chain.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kMaximumBatchSize = 1000;
+constexpr std::size_t kMaximumPageSize = 16'384;
+constexpr std::size_t kMaximumSkippedFileCount = 32;  // It bounds the store requests of a metrics request.
+constexpr std::size_t kMaximumPushesPerSequence = 4;  // Each unnoticed restore can add one.
+// Positions in the catalog: the number of deletion records that are applied, and that are known to be
+// finished.
+constexpr const char* kAppliedSource = "applied_deletions";
+constexpr const char* kFinishedSource = "finished_deletions";
+constexpr const char* kEpochSource = "deletion_epoch";
+// It is 1 once the log has revoked any deletion.
+constexpr const char* kRevocationsSource = "revoked_deletions";
+
+// Its position is the log index after the file's last applied revocation, or 0.
+std::string format_revocation_source(const TransferId& id) {
+  return fmt::format("{}/{}", kRevocationsSource, to_string(id));
+}
+
+// Logs the revocations that only the catalog has. Those files would otherwise count as deleted, even if the
+// store has lost them.
+void restate_lost_revocations(const Catalog& catalog, const RecordLog& deletions) {
+  if (catalog.read_position(kRevocationsSource) == 0) return;
+  std::set<TransferId> restated_ids;
+  std::map<TransferId, std::uint64_t> revocation_ends;
+  for (LogPosition position;;) {
+    const LogSegment<DeletionRecord> segment = deletions.read_records<DeletionRecord>(position);
+    position = segment.end;
+    std::uint64_t next_index = position.next_index - segment.records.size();
+    for (const DeletionRecord& record : segment.records) {
+      ++next_index;
+      if (record.is_restated) restated_ids.insert(record.ids.begin(), record.ids.end());
+      for (const TransferId& id : record.returned_ids) {
+        restated_ids.erase(id);
+        revocation_ends[id] = next_index;
+      }
+    }
+    if (!segment.is_at_end) continue;
+    DeletionRecord record{.is_finished = true};
+    // If the log has the catalog's last revocation, the restatement is of a later deletion.
+    std::ranges::copy_if(restated_ids, std::back_inserter(record.returned_ids), [&](const TransferId& id) {
+      return catalog.read_position(format_revocation_source(id)) > revocation_ends[id] &&
+             catalog.read_deletion_state(id) == DeletionState::kNone;
+    });
+    if (record.returned_ids.empty()) return;
+    deletions.append_record(position, std::move(record));
+  }
+}
+
+bool is_pulled(const TransferStatus& file, const std::map<Sha256Digest, TransferId>& pulled_files) {
+  return file.direction == Direction::kPush && !file.is_missing &&
+         pulled_files.contains(file.content->sha256);
+}
+
+// Advances `query` to the following page. A resent base is a transfer, but no published file: only
+// BaseCollector may remove it, and that is not recorded.
+CatalogPage read_next_page(const Catalog& catalog, CatalogQuery& query) {
+  CatalogPage page = catalog.list_statuses(query);
+  if (page.is_truncated) query.before = page.statuses.front().id;
+  std::erase_if(page.statuses, [](const TransferStatus& status) { return is_supply_stream(status.stream); });
+  return page;
+}
+
+std::optional<TransferStatus> find_newest_missing_file(const Catalog& catalog, const CatalogStream& stream) {
+  std::optional<TransferStatus> newest;
+  if (catalog.get_missing_count() == 0) return newest;
+  catalog.visit_statuses(
+      [&](const TransferStatus& file) {
+        if (file.is_missing && file.sequence > (newest ? newest->sequence : 0)) newest = file;
+      },
+      {.node_name = stream.node_name,
+       .direction = stream.direction,
+       .stream = stream.name,
+       .states = {TransferState::kFailed}});
+  return newest;
+}
+
+ObjectDescriptor describe_object(const TransferStatus& file) {
+  return {format_file_key(file), file.content->sha256, file.content->is_directory};
+}
+
+// It reads one byte, and so shows cheaply that a copy is still under way or was interrupted.
+bool has_last_byte(ObjectStore& store, const TransferStatus& file) {
+  if (file.content->size_bytes == 0) return true;
+  try {
+    std::array<std::uint8_t, 1> byte{};
+    store.open_range_reader(describe_object(file))(file.content->size_bytes - 1, byte);
+    return true;
+  } catch (const Error& error) {
+    const ErrorCode code = error.get_code();
+    if (code == ErrorCode::kUnavailable) throw;
+    // An unreadable object, as in an archived storage class, may be complete.
+    return code != ErrorCode::kNotFound && code != ErrorCode::kMalformedData &&
+           code != ErrorCode::kInvalidArgument;
+  }
+}
+
+bool is_sequence_shared(const Catalog& catalog, const TransferStatus& file) {
+  if (file.sequence == 0) return false;
+  const CatalogPage page = catalog.list_statuses({.node_name = file.node_name,
+                                                  .direction = file.direction,
+                                                  .stream = file.stream,
+                                                  .sequence = file.sequence});
+  return std::ranges::any_of(page.statuses, [&](const TransferStatus& other) { return other.id != file.id; });
+}
+
+// The publishing node's clock may have been behind.
+bool is_older_than(const TransferStatus& file, WallTime time) {
+  return std::max(file.final_time.value_or(WallTime()), get_creation_time(file.id)) < time;
+}
+
+// An object whose removal is denied does not keep the others.
+void remove_objects(ObjectStore& store, const std::vector<std::string>& keys) {
+  DeferredError error;
+  std::vector<BlockingJob> jobs;
+  jobs.reserve(keys.size());
+  for (const std::string& key : keys)
+    jobs.emplace_back([&] { error.run_step([&] { store.remove_object(key); }); });
+  store.run_jobs(jobs);
+  error.throw_if_set();
+  spdlog::info("event=files_deleted count={} first={}", keys.size(), keys.empty() ? "" : keys.front());
+}
+
+void finish_deletion(ObjectStore& store, const std::string& key, DeletionRecord record) {
+  try {
+    remove_objects(store, record.keys);
+  } catch (const Error& error) {
+    throw Error(error.get_code(), "{}; the deletion is recorded, and the removal will be retried",
+                error.what());
+  }
+  record.is_finished = true;
+  try {
+    store.replace_record(key, encode_record(record));
+  } catch (const Error& error) {  // An unfinished record only makes a gateway repeat the removals.
+    if (error.get_code() == ErrorCode::kUnavailable) throw;
+  }
+}
+
+// Whether a known push of pending_push's stream can get `sequence`. The numbers continue those of both the
+// node's name and its id.
+bool can_reach_sequence(const Catalog& catalog, const TransferStatus& pending_push, std::uint64_t sequence) {
+  std::uint64_t last_sequence = 0;
+  std::uint64_t unnumbered_count = 0;
+  const auto add_pushes = [&](const std::string& node_name) {
+    CatalogPage page = catalog.list_statuses({.node_name = node_name,
+                                              .direction = Direction::kPush,
+                                              .stream = pending_push.stream,
+                                              .limit = kMaximumBatchSize});
+    std::erase_if(page.statuses, [&](const TransferStatus& push) {
+      return node_name != pending_push.node_name && push.orbital_node != pending_push.orbital_node;
+    });
+    for (const TransferStatus& push : page.statuses) last_sequence = std::max(last_sequence, push.sequence);
+    const std::uint64_t count =
+        std::ranges::count(page.statuses, std::uint64_t{0}, &TransferStatus::sequence);
+    unnumbered_count += count;
+    return count == kMaximumBatchSize || sequence <= last_sequence + unnumbered_count;
+  };
+  return add_pushes(pending_push.node_name) ||
+         std::ranges::any_of(
+             catalog.list_streams({.direction = Direction::kPush, .stream = pending_push.stream}),
+             [&](const CatalogStream& stream) {
+               return stream.node_name != pending_push.node_name && add_pushes(stream.node_name);
+             });
+}
+
+}  // namespace
+
+bool confirm_returned_file(ObjectStore& store, const TransferStatus& file) {
+  const ObjectDescriptor descriptor = describe_object(file);
+  try {
+    if (!has_last_byte(store, file)) return false;
+    if (store.is_remote()) return has_object(store, descriptor);
+    // With nothing staged, this hashes the object and syncs it.
+    return store.expose_object({descriptor, store.create_staging_name()}, StagingOrigin::kUnknown);
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kUnavailable) throw;
+    spdlog::warn("event=returned_file_unreadable path={} cause={}", file.path, error.what());
+    return false;
+  }
+}
+
+void PublishedFiles::mark_incomplete_files(std::span<TransferStatus> files) const {
+  std::multiset<std::string> keys;
+  for (const TransferStatus& file : files) keys.insert(format_file_key(file));
+  mark_absent_files(files);
+  std::vector<BlockingJob> jobs;
+  for (TransferStatus& file : files) {
+    if (file.is_deleted) continue;
+    // During an unnoticed restore, another push can have got the same sequence number and name.
+    const bool is_path_ambiguous =
+        keys.count(format_file_key(file)) > 1 || is_sequence_shared(catalog_, file);
+    jobs.emplace_back([&, is_path_ambiguous] {
+      file.is_deleted = !(is_path_ambiguous ? confirm_returned_file : has_last_byte)(*store_, file);
+    });
+  }
+  store_->run_jobs(jobs);
+}
+
+std::vector<TransferStatus> PublishedFiles::list_other_pushes_at_path(const TransferStatus& file) const {
+  if (file.direction != Direction::kPush || file.sequence == 0) return {};
+  std::vector<TransferStatus> pushes =
+      catalog_.list_files({file.node_name, Direction::kPush, file.stream}, file.sequence + 1,
+                          kMaximumPushesPerSequence, Catalog::Freshness::kAny);
+  std::erase_if(pushes, [&](const TransferStatus& push) {
+    return push.id == file.id || push.sequence != file.sequence || push.name != file.name ||
+           push.is_missing || push.is_deleted;
+  });
+  return pushes;
+}
+
+void PublishedFiles::mark_absent_files(std::span<TransferStatus> files) const {
+  std::vector<std::string> keys;
+  keys.reserve(files.size());
+  for (const TransferStatus& file : files) keys.push_back(format_file_key(file));
+  const std::set<std::string> absent_keys = store_->find_absent_objects({keys.begin(), keys.end()});
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    if (absent_keys.contains(keys[index])) files[index].is_deleted = true;
+  }
+}
+
+FilePage PublishedFiles::list_files(CatalogQuery query) const {
+  const bool is_deleted = query.is_deleted.value_or(false);
+  query.is_deleted = is_deleted ? std::nullopt : std::optional(false);
+  const std::size_t limit = query.limit;
+  query.limit = std::min(limit, kMaximumPageSize) + 1;
+  // Another gateway may have abandoned a missing file. The listing itself does not need that record.
+  if (query.direction == Direction::kPush && catalog_.get_missing_count() > 0)
+    DeferredError().run_step([this] { apply_new_deletions(); });
+  FilePage result;
+  std::size_t skipped_count = 0;
+  for (bool has_more = true; has_more && !result.is_truncated;) {
+    CatalogPage page = read_next_page(catalog_, query);
+    has_more = page.is_truncated;
+    query.limit = std::min(2 * query.limit, kMaximumPageSize);
+    mark_absent_files(page.statuses);
+    if (query.direction == Direction::kPush &&
+        std::ranges::any_of(page.statuses, &TransferStatus::is_deleted))
+      apply_new_deletions();  // Those of another gateway must not count as vanished.
+    for (auto file = page.statuses.rbegin(); file != page.statuses.rend(); ++file) {
+      if (file->is_deleted && !is_deleted && !catalog_.read_status(file->id).value_or(*file).is_deleted)
+        ++skipped_count;
+      if (file->is_deleted != is_deleted) continue;
+      result.is_truncated = result.statuses.size() == limit;
+      if (result.is_truncated) break;
+      result.statuses.push_back(std::move(*file));
+      result.absent_count = skipped_count;
+    }
+  }
+  if (!result.is_truncated) result.absent_count = skipped_count;
+  std::ranges::reverse(result.statuses);
+  return result;
+}
+
+void PublishedFiles::visit_stream(const CatalogStream& stream, Catalog::Freshness freshness,
+                                  const std::function<bool(std::vector<TransferStatus>)>& visitor) const {
+  std::uint64_t before_sequence = UINT64_MAX;
+  for (std::size_t limit = 1;; limit = std::min(10 * limit, kMaximumBatchSize)) {
+    std::vector<TransferStatus> files = catalog_.list_files(stream, before_sequence, limit, freshness);
+    if (files.empty()) return;
+    before_sequence = files.back().sequence;
+    mark_absent_files(files);
+    std::erase_if(files, std::mem_fn(&TransferStatus::is_deleted));
+    if (!files.empty() && !visitor(std::move(files))) return;
+  }
+}
+
+std::vector<TransferStatus> PublishedFiles::list_latest_files(const CatalogQuery& query) const {
+  std::vector<TransferStatus> latest_files;
+  for (const CatalogStream& stream : catalog_.list_streams(query)) {
+    const auto file = stream.direction == Direction::kPush ? find_newest_push(stream) : std::nullopt;
+    if (file && file->is_missing) {
+      throw Error(ErrorCode::kNotFound,
+                  "the store has lost the newest file, {}: copy it back, or run `obt abandon {}`", file->path,
+                  to_string(file->id));
+    }
+    if (file && file->is_deleted) {
+      throw Error(ErrorCode::kNotFound,
+                  "the newest file, {}, has vanished from the store: copy it back, or run `obt prune "
+                  "--vanished` if it was deleted deliberately",
+                  file->path);
+    }
+    visit_stream(stream, Catalog::Freshness::kCurrent, [&](std::vector<TransferStatus> files) {
+      if (query.file_name.empty() || query.file_name == get_file_name(files.front()))
+        latest_files.push_back(std::move(files.front()));
+      return false;
+    });
+  }
+  return latest_files;
+}
+
+std::optional<TransferStatus> PublishedFiles::find_newest_push(const CatalogStream& stream) const {
+  for (std::optional<TransferId> absent_id;; apply_new_deletions()) {
+    std::vector<TransferStatus> files = catalog_.list_files(stream, UINT64_MAX, 1);
+    if (auto missing_file = find_newest_missing_file(catalog_, stream);
+        missing_file && (files.empty() || missing_file->sequence > files[0].sequence)) {
+      missing_file->is_deleted = true;
+      return missing_file;
+    }
+    if (files.empty()) return std::nullopt;
+    mark_absent_files(files);
+    if (!files[0].is_deleted || std::exchange(absent_id, files[0].id) == files[0].id) return files[0];
+  }
+}
+
+std::vector<TransferStatus> PublishedFiles::list_newest_stored_pushes() const {
+  std::vector<TransferStatus> pushes = catalog_.list_newest_pushes();
+  mark_absent_files(pushes);
+  for (TransferStatus& push : pushes) {
+    if (!push.is_deleted) continue;
+    CatalogQuery query{.node_name = push.node_name,
+                       .direction = Direction::kPush,
+                       .states = {TransferState::kVisible},
+                       .is_deleted = false,
+                       .before = push.id,
+                       .limit = kMaximumSkippedFileCount};
+    CatalogPage page = read_next_page(catalog_, query);
+    mark_absent_files(page.statuses);
+    std::erase_if(page.statuses, std::mem_fn(&TransferStatus::is_deleted));
+    if (!page.statuses.empty()) push = page.statuses.back();
+  }
+  std::erase_if(pushes, std::mem_fn(&TransferStatus::is_deleted));
+  return pushes;
+}
+
+std::optional<TransferStatus> PublishedFiles::find_push(const RestorePath& path) const {
+  if (path.sequence == 0) return std::nullopt;
+  index_new_records(catalog_, *store_, path.node_name);
+  const auto find_match = [&](std::uint64_t sequence, const std::set<TransferState>& states) {
+    const CatalogPage page = catalog_.list_statuses(
+        {path.node_name, Direction::kPush, path.stream, sequence, path.file_name, states, {}, {}, 1});
+    return page.statuses.empty() ? std::nullopt : std::optional(page.statuses.back());
+  };
+  // The pending pushes are read first, so that one which is published meanwhile is found either way.
+  auto pending_push = find_match(0, {TransferState::kQueued, TransferState::kActive});
+  if (pending_push && path.sequence && !can_reach_sequence(catalog_, *pending_push, *path.sequence))
+    pending_push.reset();
+  std::optional<TransferStatus> file =
+      path.sequence ? find_match(*path.sequence, {})
+                    : find_newest_push({path.node_name, Direction::kPush, path.stream});
+  if (!file || (!path.file_name.empty() && path.file_name != file->name)) return pending_push;
+  if (file->is_deleted) {
+    if (const auto pushes = list_other_pushes_at_path(*file); !pushes.empty()) file = pushes.front();
+  }
+  mark_absent_files({&*file, 1});
+  return file;
+}
+
+void PublishedFiles::visit_vanished_files(CatalogQuery query, const BatchVisitor& visitor) const {
+  query.is_deleted = false;
+  visit_contradicted_files(std::move(query), visitor);
+}
+
+void PublishedFiles::visit_reappeared_files(CatalogQuery query, const BatchVisitor& visitor) const {
+  if (query.direction != Direction::kPush) return;  // A restored inbox uses its paths again.
+  query.is_deleted = true;
+  visit_contradicted_files(std::move(query), [&](std::vector<TransferStatus> files) {
+    std::erase_if(files, [this](const TransferStatus& file) {
+      return catalog_.read_deletion_state(file.id) != DeletionState::kFinal ||
+             !list_other_pushes_at_path(file).empty();
+    });
+    if (!files.empty()) visitor(std::move(files));
+  });
+}
+
+void PublishedFiles::visit_contradicted_files(CatalogQuery query, const BatchVisitor& visitor) const {
+  if (query.direction == Direction::kPush) apply_new_deletions();
+  query.limit = kMaximumBatchSize;
+  for (bool has_more = true; has_more;) {
+    CatalogPage page = read_next_page(catalog_, query);
+    has_more = page.is_truncated;
+    for (TransferStatus& file : page.statuses) file.is_deleted = false;
+    mark_absent_files(page.statuses);
+    std::erase_if(page.statuses,
+                  [&](const TransferStatus& file) { return file.is_deleted == query.is_deleted; });
+    if (!page.statuses.empty()) visitor(std::move(page.statuses));
+  }
+}
+
+void PublishedFiles::visit_expired_files(const CatalogQuery& query, const RetentionRule& rule,
+                                         const BatchVisitor& visitor,
+                                         const RetentionCallbacks& callbacks) const {
+  const std::map<Sha256Digest, TransferId> pulled_files = list_pulled_files();
+  const auto is_old = [&](const TransferStatus& file) {
+    const auto has_expired = [&](const TransferStatus& push) {
+      return is_older_than(push, *rule.published_before);
+    };
+    return !rule.published_before ||
+           (has_expired(file) && std::ranges::all_of(list_other_pushes_at_path(file), has_expired));
+  };
+  const auto is_deletable = [&](const TransferStatus& file) {
+    return is_old(file) && !is_pulled(file, pulled_files);
+  };
+  std::optional<Error> first_error;
+  for (const CatalogStream& stream : catalog_.list_streams(query)) {
+    try {
+      if (has_expired_file(stream, rule.kept_count, is_deletable))
+        visit_expired_stream_files(stream, rule.kept_count, is_deletable, visitor, callbacks);
+    } catch (const Error& error) {
+      // A store can fail each request for one damaged object like an outage.
+      if (error.get_code() != ErrorCode::kUnavailable) throw;
+      callbacks.check_cancellation();
+      if (!first_error) first_error = error;
+    }
+  }
+  if (first_error) throw Error(*first_error);
+}
+
+bool PublishedFiles::has_expired_file(const CatalogStream& stream, std::uint64_t kept_count,
+                                      const FilePredicate& is_deletable) const {
+  std::uint64_t newer_count = 0;
+  bool is_found = false;
+  visit_stream(stream, Catalog::Freshness::kAny, [&](const std::vector<TransferStatus>& files) {
+    for (const TransferStatus& file : files)
+      is_found = is_found || (newer_count++ >= kept_count && is_deletable(file));
+    return !is_found;
+  });
+  return is_found;
+}
+
+void PublishedFiles::visit_expired_stream_files(const CatalogStream& stream, std::uint64_t kept_count,
+                                                const FilePredicate& is_deletable,
+                                                const BatchVisitor& visitor,
+                                                const RetentionCallbacks& callbacks) const {
+  std::uint64_t newer_count = 0;
+  // Jobs may edit the files of an inbox, which are copies.
+  const auto needs_check = [&] { return newer_count < kept_count && stream.direction == Direction::kPush; };
+  // A damaged file must not displace an intact one. Files are hashed until the first one counts as kept.
+  const auto report_if_damaged = [&](TransferStatus file, bool is_incomplete) {
+    std::string reason;
+    if (is_incomplete) {
+      reason =
+          fmt::format("it has fewer than {} bytes, or the content of another push", file.content->size_bytes);
+    } else if (newer_count == 0) {
+      reason = verify_file(file, callbacks.check_cancellation);
+    }
+    if (reason.empty() && newer_count > 0) return false;
+    mark_absent_files({&file, 1});  // It may have been deleted during the read.
+    if (!reason.empty() && !file.is_deleted) callbacks.report_damage(file, reason);
+    return !reason.empty() || file.is_deleted;
+  };
+  // An outdated list keeps more files, never fewer.
+  visit_stream(stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> files) {
+    std::vector<TransferStatus> expired_files;
+    std::set<std::string> keys;  // Two pushes at one path count as one file.
+    std::vector<TransferStatus> checked_files = files;
+    if (needs_check()) mark_incomplete_files(checked_files);
+    for (std::size_t index = 0; index < files.size(); ++index) {
+      TransferStatus& file = files[index];
+      if (needs_check() && report_if_damaged(file, checked_files[index].is_deleted)) continue;
+      if (!keys.insert(format_file_key(file)).second) continue;
+      if (newer_count++ < kept_count || !is_deletable(file)) continue;
+      for (TransferStatus& push : list_other_pushes_at_path(file)) {
+        if (push.content->sha256 == file.content->sha256) expired_files.push_back(std::move(push));
+      }
+      expired_files.push_back(std::move(file));
+    }
+    if (!expired_files.empty()) visitor(std::move(expired_files));
+    return true;
+  });
+}
+
+void PublishedFiles::read_file(const TransferStatus& file, Range range, const ByteSink& sink) const {
+  const ObjectDescriptor descriptor = describe_object(file);
+  if (range == Range{0, file.content->size_bytes}) return store_->read_object(descriptor, sink);
+  store_->read_object_range(descriptor, range, sink);
+}
+
+std::string PublishedFiles::verify_file(const TransferStatus& file,
+                                        const std::function<void()>& check_cancellation) const {
+  try {
+    Sha256Hasher hasher;
+    read_file(file, {0, file.content->size_bytes}, [&](ByteView bytes) {
+      check_cancellation();
+      hasher.append_bytes(bytes);
+    });
+    const Sha256Digest sha256 = hasher.get_digest();
+    if (sha256 == file.content->sha256) return "";
+    return fmt::format("stored sha256={}, expected {}", format_hex(sha256), format_hex(file.content->sha256));
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kUnavailable) throw;
+    return error.what();
+  }
+}
+
+std::map<Sha256Digest, TransferId> PublishedFiles::list_pulled_files() const {
+  std::map<Sha256Digest, TransferId> pulled_files;
+  catalog_.visit_pending_statuses([&](const TransferStatus& status) {
+    if (status.content && status.name.starts_with("objects/"))
+      pulled_files[status.content->sha256] = status.id;
+  });
+  for (const RestoreClaim& claim : collect_restore_claims(*store_, catalog_))
+    pulled_files.try_emplace(claim.sha256, claim.pull_id);
+  return pulled_files;
+}
+
+void PublishedFiles::require_unpulled_files(std::span<const TransferStatus> files) const {
+  const std::map<Sha256Digest, TransferId> pulled_files = list_pulled_files();
+  for (const TransferStatus& file : files) {
+    if (is_pulled(file, pulled_files)) {
+      const TransferId& pull_id = pulled_files.at(file.content->sha256);
+      throw Error(
+          ErrorCode::kAlreadyExists, "pull {} still reads {}: wait for it, or abandon it{}",
+          to_string(pull_id), file.path,
+          catalog_.find_status(pull_id)
+              ? ""
+              : "; if cluster.toml lacks its orbital node, first add that node again, and decommission it");
+    }
+  }
+}
+
+void PublishedFiles::fence_deletions() const {
+  const DeletionRecord record{.is_finished = true};
+  for (bool is_appended = false; !is_appended;)
+    is_appended = deletions_->append_record(apply_new_deletions(), record).is_appended;
+}
+
+// A path that holds the file of another push keeps it.
+DeletionRecord PublishedFiles::create_deletion_record(std::span<const TransferStatus> files) const {
+  DeletionRecord record;
+  std::set<TransferId> ids;
+  for (const TransferStatus& file : files) ids.insert(file.id);
+  for (const TransferStatus& file : files) {
+    record.ids.push_back(file.id);
+    const auto needs_path = [&](const TransferStatus& push) {
+      return !ids.contains(push.id) && (file.is_deleted || push.content->sha256 == file.content->sha256 ||
+                                        confirm_returned_file(*store_, push));
+    };
+    if (!file.is_missing && std::ranges::none_of(list_other_pushes_at_path(file), needs_path))
+      record.keys.push_back(format_file_key(file));
+  }
+  return record;
+}
+
+void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
+  OBT_CHECK(!files.empty());
+  DeletionRecord record = create_deletion_record(files);
+  if (files.front().direction == Direction::kPull) {
+    remove_objects(*store_, record.keys);
+    try {
+      catalog_.apply_change({.deleted_ids = record.ids});
+    } catch (const Error& error) {  // Listings of an inbox omit absent files also without this change.
+      spdlog::warn("event=deletion_not_recorded error={}", error.what());
+    }
+    return;
+  }
+  LogPosition end;
+  LogSegment<DeletionRecord> segment;
+  // After a lost response, append_record() reads this very record.
+  for (bool has_freed_space = false; segment.records.empty() || segment.is_restarted ||
+                                     segment.records.front().ids != record.ids ||
+                                     segment.records.front().keys != record.keys;) {
+    try {
+      end = apply_new_deletions();  // In a new epoch it can append a record too.
+      // Another gateway may have deleted the push for which a path was kept.
+      if (record.keys.size() < record.ids.size()) record = create_deletion_record(files);
+      require_unpulled_files(files);  // After `end` is read: see restore_claims.h.
+      segment = deletions_->append_record(end, record);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kStorageExhausted || std::exchange(has_freed_space, true)) throw;
+      // A full store accepts no restore either. After a crash here, the files count as vanished.
+      require_unpulled_files(files);
+      remove_objects(*store_, record.keys);
+    }
+  }
+  apply_new_deletions();
+  finish_deletion(*store_, deletions_->format_key(end.next_index), std::move(record));
+  // A gateway that has restored a missing file meanwhile may have read the log before this record.
+  for (const TransferStatus& file : files) {
+    if (file.is_missing && list_other_pushes_at_path(file).empty() && confirm_returned_file(*store_, file))
+      store_->remove_object(format_file_key(file));
+  }
+}
+
+void PublishedFiles::delete_unpulled_files(std::vector<TransferStatus>& files) const {
+  while (!files.empty()) {
+    try {
+      return delete_files(files);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kAlreadyExists) throw;
+      const std::map<Sha256Digest, TransferId> pulled_files = list_pulled_files();
+      if (std::erase_if(files, [&](const TransferStatus& file) { return is_pulled(file, pulled_files); }) ==
+          0)
+        throw;
+    }
+  }
+}
+
+// Logs the deletions that only the catalog has, unless a restore has brought their files back. Those files
+// would otherwise count as lost, and be published again from any remaining copy.
+void PublishedFiles::restate_lost_deletions() const {
+  std::map<TransferId, std::string> unlogged_keys;
+  std::map<TransferId, std::string> logged_keys;
+  catalog_.visit_statuses(
+      [&](const TransferStatus& file) { unlogged_keys[file.id] = format_file_key(file); },
+      {.direction = Direction::kPush, .states = {TransferState::kVisible}, .is_deleted = true});
+  if (unlogged_keys.empty()) return;
+  for (LogPosition position;;) {
+    const LogSegment<DeletionRecord> segment = deletions_->read_records<DeletionRecord>(position);
+    position = segment.end;
+    for (const DeletionRecord& record : segment.records) {
+      for (const TransferId& id : record.ids) logged_keys.insert(unlogged_keys.extract(id));
+      for (const TransferId& id : record.returned_ids) unlogged_keys.insert(logged_keys.extract(id));
+    }
+    if (!segment.is_at_end) continue;
+    if (unlogged_keys.empty()) return;
+    const std::map batch(unlogged_keys.begin(),
+                         std::ranges::next(unlogged_keys.begin(), kMaximumBatchSize, unlogged_keys.end()));
+    std::set<std::string> keys;
+    for (const auto& [id, key] : batch) keys.insert(key);
+    const std::set<std::string> absent_keys = store_->find_absent_objects(keys);
+    // Without keys, so no backup removes its copy.
+    DeletionRecord record{.is_finished = true, .is_restated = true};
+    for (const auto& [id, key] : batch) {
+      if (absent_keys.contains(key)) {
+        record.ids.push_back(id);
+      } else {
+        unlogged_keys.erase(id);
+      }
+    }
+    if (!record.ids.empty()) deletions_->append_record(position, std::move(record));
+  }
+}
+
+LogPosition PublishedFiles::apply_new_deletions() const {
+  LogPosition position{.next_index = catalog_.read_position(kAppliedSource),
+                       .epoch = catalog_.read_position(kEpochSource)};
+  if (const auto registry = store_->find_log_registry();
+      registry && position.epoch < registry->get_epoch()->number) {
+    restate_lost_revocations(catalog_, *deletions_);
+    restate_lost_deletions();
+  }
+  for (bool is_at_end = false; !is_at_end;) {
+    const LogSegment<DeletionRecord> segment = deletions_->read_records<DeletionRecord>(position);
+    is_at_end = segment.is_at_end;
+    if (std::exchange(position, segment.end) == segment.end) continue;
+    // A restore may have brought files back.
+    CatalogChange change{
+        .clears_deletions = segment.is_restarted,
+        .positions = {{kAppliedSource, position.next_index}, {kEpochSource, position.epoch}}};
+    if (segment.is_restarted) change.positions[kFinishedSource] = 0;
+    std::uint64_t next_index = position.next_index - segment.records.size();
+    for (const DeletionRecord& record : segment.records) {
+      ++next_index;
+      std::ranges::copy(record.ids, std::back_inserter(change.deleted_ids));
+      if (record.is_restated || record.keys.size() == record.ids.size())
+        std::ranges::copy(record.ids, std::back_inserter(change.removed_ids));
+      for (const TransferId& id : record.ids) {
+        change.returned_ids.erase(id);
+        change.restated_ids.erase(id);
+        if (record.is_restated) change.restated_ids.insert(id);
+      }
+      change.returned_ids.insert(record.returned_ids.begin(), record.returned_ids.end());
+      for (const TransferId& id : record.returned_ids) {
+        change.positions[kRevocationsSource] = 1;
+        change.positions[format_revocation_source(id)] = next_index;
+      }
+    }
+    catalog_.apply_change(change);
+  }
+  return position;
+}
+
+void PublishedFiles::revoke_restated_deletions(std::vector<TransferId> ids, std::uint64_t epoch) const {
+  while (!ids.empty()) {
+    const LogPosition end = apply_new_deletions();
+    std::erase_if(ids, [this](const TransferId& id) {
+      return catalog_.read_deletion_state(id) != DeletionState::kRestated;
+    });
+    if (ids.empty() || end.epoch != epoch) return;
+    deletions_->append_record(end, DeletionRecord{.is_finished = true, .returned_ids = ids});
+  }
+}
+
+void PublishedFiles::finish_deletions() const {
+  const std::uint64_t record_count = apply_new_deletions().next_index;
+  DeferredError error;
+  for (std::uint64_t index = catalog_.read_position(kFinishedSource); index < record_count; ++index) {
+    const std::string key = deletions_->format_key(index);
+    if (const std::optional<Bytes> bytes = deletions_->read_record(index)) {
+      const auto record = decode_record<DeletionRecord>(key, *bytes);
+      if (!record.is_finished) error.run_step([&] { finish_deletion(*store_, key, record); });
+    }
+    if (!error.is_set()) catalog_.apply_change({.positions = {{kFinishedSource, index + 1}}});
+  }
+  error.throw_if_set();
+}
+
+}  // namespace obt

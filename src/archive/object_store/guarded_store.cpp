@@ -1,0 +1,193 @@
+#include "archive/object_store/guarded_store.h"
+
+namespace obt {
+
+void GuardedStore::refuse_access(StoreAccess access, std::string cause) {
+  const std::scoped_lock lock(mutex_);
+  refused_access_ = access;
+  refusal_cause_ = std::move(cause);
+}
+
+void GuardedStore::set_write_check(std::function<bool()> is_same_store) {
+  const std::scoped_lock lock(mutex_);
+  is_same_store_ = std::move(is_same_store);
+}
+
+template <typename Operation>
+auto GuardedStore::run_operation(const Operation& operation, StoreAccess access) {
+  std::unique_lock lock(mutex_);
+  if (!refusal_cause_.empty() && (refused_access_ == StoreAccess::kAny || refused_access_ == access))
+    throw Error(ErrorCode::kUnavailable, "{}", refusal_cause_);
+  lock.unlock();
+  try {
+    if constexpr (std::is_void_v<decltype(operation())>) {
+      operation();
+      ++success_count_;
+    } else {
+      auto result = operation();
+      ++success_count_;
+      return result;
+    }
+  } catch (const Error& error) {
+    if (access == StoreAccess::kWrite && error.get_code() != ErrorCode::kAlreadyExists) ++failed_write_count_;
+    throw;
+  }
+}
+
+void GuardedStore::check_identity() {
+  std::unique_lock lock(mutex_);
+  const std::function<bool()> is_same_store = is_same_store_;
+  lock.unlock();
+  if (is_same_store()) return;
+  const std::string cause = "the store was unmounted, emptied or replaced";
+  refuse_access(StoreAccess::kAny, cause);
+  throw Error(ErrorCode::kUnavailable, "{}", cause);
+}
+
+// An unmounted or unreachable directory gives the same results as one that has lost the data.
+void GuardedStore::confirm_absence() {
+  if (is_remote()) return;
+  try {
+    check_identity();
+  } catch (const Error& error) {
+    throw Error(ErrorCode::kUnavailable, "{}", error.what());
+  }
+}
+
+template <typename Operation>
+auto GuardedStore::run_read(const Operation& operation) {
+  return run_operation([&] {
+    try {
+      return operation();
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kIo) confirm_absence();
+      throw;
+    }
+  });
+}
+
+// In a remote store the check is concurrent, so it costs no round trip.
+void GuardedStore::write_record(const BlockingJob& write) {
+  run_operation(
+      [&] {
+        store_->run_jobs(std::to_array<BlockingJob>({[this] { check_identity(); }, write}));
+      },
+      StoreAccess::kWrite);
+}
+
+bool GuardedStore::create_record(const std::string& key, ByteView bytes) {
+  bool is_created = false;
+  write_record([&] { is_created = store_->create_record(key, bytes); });
+  return is_created;
+}
+
+bool GuardedStore::create_records(const std::vector<std::pair<std::string, Bytes>>& records) {
+  bool is_created = false;
+  write_record([&] { is_created = store_->create_records(records); });
+  return is_created;
+}
+
+void GuardedStore::replace_record(const std::string& key, ByteView bytes) {
+  write_record([&] { store_->replace_record(key, bytes); });
+}
+
+std::optional<Bytes> GuardedStore::read_record(const std::string& key) {
+  return run_read([&] {
+    std::optional<Bytes> record = store_->read_record(key);
+    if (!record) confirm_absence();
+    return record;
+  });
+}
+
+void GuardedStore::sync_records(const std::string& key) {
+  run_read([&] { store_->sync_records(key); });
+}
+
+void GuardedStore::remove_record(const std::string& key) {
+  run_operation([&] { store_->remove_record(key); }, StoreAccess::kWrite);
+}
+
+std::vector<std::string> GuardedStore::list_children(const std::string& key) {
+  return run_read([&] {
+    std::vector<std::string> names = store_->list_children(key);
+    if (names.empty()) confirm_absence();
+    return names;
+  });
+}
+
+std::vector<std::string> GuardedStore::list_prefixed_children(const std::string& key,
+                                                              const std::string& name_prefix) {
+  return run_read([&] {
+    std::vector<std::string> names = store_->list_prefixed_children(key, name_prefix);
+    if (names.empty()) confirm_absence();
+    return names;
+  });
+}
+
+std::unique_ptr<ObjectWriter> GuardedStore::begin_object(const std::string& staging_name,
+                                                         const ObjectDescriptor& descriptor) {
+  return run_operation(
+      [&] {
+        if (!is_remote()) check_identity();
+        return store_->begin_object(staging_name, descriptor);
+      },
+      StoreAccess::kWrite);
+}
+
+void GuardedStore::check_key_is_usable(const ObjectDescriptor& descriptor) {
+  run_operation([&] { store_->check_key_is_usable(descriptor); }, StoreAccess::kWrite);
+}
+
+StagedObject GuardedStore::stage_copy(const std::string& staging_name, const ObjectDescriptor& descriptor,
+                                      const StagedObject& source, std::uint64_t size_bytes) {
+  return run_operation(
+      [&] {
+        if (!is_remote()) check_identity();
+        return store_->stage_copy(staging_name, descriptor, source, size_bytes);
+      },
+      StoreAccess::kWrite);
+}
+
+RangeReader GuardedStore::open_range_reader(const ObjectDescriptor& descriptor) {
+  return [this, reader = store_->open_range_reader(descriptor)](std::uint64_t offset, MutableByteView bytes) {
+    run_read([&] { reader(offset, bytes); });
+  };
+}
+
+bool GuardedStore::expose_object(const StagedObject& object, StagingOrigin origin) {
+  return run_operation([&] { return store_->expose_object(object, origin); }, StoreAccess::kWrite);
+}
+
+void GuardedStore::discard_staging(const std::string& staging_name) {
+  run_operation([&] { store_->discard_staging(staging_name); }, StoreAccess::kWrite);
+}
+
+void GuardedStore::read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) {
+  run_read([&] { store_->read_object(descriptor, sink); });
+}
+
+void GuardedStore::read_object_range(const ObjectDescriptor& descriptor, Range range, const ByteSink& sink) {
+  run_read([&] { store_->read_object_range(descriptor, range, sink); });
+}
+
+void GuardedStore::read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) {
+  run_read([&] { store_->read_range(key, offset, bytes); });
+}
+
+void GuardedStore::remove_object(const std::string& key) {
+  run_operation([&] { store_->remove_object(key); }, StoreAccess::kWrite);
+}
+
+void GuardedStore::unshare_object(const std::string& key) {
+  run_operation([&] { store_->unshare_object(key); }, StoreAccess::kWrite);
+}
+
+std::set<std::string> GuardedStore::find_absent_objects(const std::set<std::string>& keys) {
+  return run_read([&] {
+    std::set<std::string> absent_keys = store_->find_absent_objects(keys);
+    if (!absent_keys.empty()) confirm_absence();
+    return absent_keys;
+  });
+}
+
+}  // namespace obt

@@ -1,0 +1,59 @@
+#include "archive/object_store/object_store.h"
+
+#include "format/manifest/base_file.h"
+
+namespace obt {
+
+ObjectStore::ObjectStore(const std::string& owner_name, RandomSource& random)
+    : owner_prefix_(owner_name + "+"),
+      process_prefix_(fmt::format("{}{:016x}-", owner_prefix_, random.draw_value<std::uint64_t>())) {}
+
+std::vector<std::string> ObjectStore::list_prefixed_children(const std::string& key,
+                                                             const std::string& name_prefix) {
+  std::vector<std::string> names = list_children(key);
+  std::erase_if(names, [&](const std::string& name) { return !name.starts_with(name_prefix); });
+  return names;
+}
+
+bool ObjectStore::create_records(const std::vector<std::pair<std::string, Bytes>>& records) {
+  bool is_created = false;
+  for (const auto& [key, bytes] : records) is_created = create_record(key, bytes);
+  return is_created;
+}
+
+void ObjectStore::run_jobs(std::span<const BlockingJob> jobs) {
+  for (const BlockingJob& job : jobs) job();
+}
+
+RangeReader ObjectStore::open_range_reader(const ObjectDescriptor& descriptor) {
+  return std::bind_front(&ObjectStore::read_range, this, descriptor.key);
+}
+
+std::string ObjectStore::create_staging_name() {
+  return process_prefix_ + std::to_string((*staging_count_)++);
+}
+
+std::string format_base_key(std::string_view prefix, std::string_view stream, std::string_view label) {
+  return fmt::format("bases/{}/{}/{}/file", Path(prefix).filename().native(), stream, label);
+}
+
+std::string format_object_key(std::string_view prefix, std::string_view stream, std::uint64_t sequence,
+                              std::string_view name) {
+  if (is_supply_stream(stream))
+    return format_base_key(prefix, name, stream.substr(kSupplyStreamPrefix.size()));
+  return fmt::format("{}/{}/{:08}/{}", prefix, stream, sequence, name);
+}
+
+std::string get_object_name(const std::string& key) {
+  if (!key.starts_with("inbox/")) return Path(key).filename();
+  const std::size_t stream_end = key.find('/', key.find('/') + 1);
+  return key.substr(key.find('/', stream_end + 1) + 1);
+}
+
+std::string format_recovered_key(std::string_view node_name, std::string_view stream, const TransferId& id,
+                                 std::string_view name) {
+  if (is_supply_stream(stream)) return format_object_key(node_name, stream, /*sequence=*/0, name);
+  return fmt::format("{}/{}/{}/{}/{}", kRecoveredKey, node_name, stream, to_string(id), name);
+}
+
+}  // namespace obt

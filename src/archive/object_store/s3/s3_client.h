@@ -1,0 +1,79 @@
+// Signed, retried, path-style S3 requests over libcurl.
+#pragma once
+
+#include <map>
+
+#include "archive/object_store/s3/certificate_store.h"
+#include "archive/object_store/s3/credential_provider.h"
+#include "archive/object_store/s3/curl_handle_pool.h"
+#include "base/config/cluster_config.h"
+#include "base/core/error.h"
+
+namespace obt {
+
+inline constexpr std::chrono::seconds kDefaultS3StallTimeout = 60s;
+inline constexpr const char* kChecksumHeader = "x-amz-checksum-crc32c";
+inline constexpr const char* kCopySourceHeader = "x-amz-copy-source";
+inline constexpr long kNotFoundStatus = 404;
+inline constexpr long kConflict = 409;
+inline constexpr long kPreconditionFailed = 412;
+
+struct S3Request {
+  std::string method;
+  std::string key;  // Relative to the store's prefix. Empty for a request to the bucket.
+  std::map<std::string, std::string> query;
+  std::map<std::string, std::string> headers;
+  ByteView body;
+  std::chrono::seconds stall_timeout = kDefaultS3StallTimeout;
+};
+
+struct S3Response {
+  std::string request_line;                    // The method and location, for error messages.
+  long status = 0;                             // 0 if no response arrived.
+  std::map<std::string, std::string> headers;  // Names are in lower case.
+  std::string body;
+  std::string error_code;  // Empty on success.
+  std::string error_message;
+
+  // A proxy's 404 has none of these codes.
+  bool is_missing() const {
+    return error_code == "NoSuchKey" || error_code == "NoSuchUpload" || error_code == "NoSuchVersion";
+  }
+  // Whether a policy forbids the request. The response to HEAD has no body, and thus no error code.
+  bool is_denied() const {
+    return error_code.find("AccessDenied") != std::string::npos ||
+           (status == 403 && error_code == "UnknownError");
+  }
+  void check_success() const;  // Throws kNotFound, kUnavailable or kIo.
+};
+
+// Thread-safe.
+class S3Client {
+ public:
+  // Loads the credentials, the region and any extra CA bundle. Throws kInvalidArgument.
+  explicit S3Client(const ArchiveConfig& config);
+
+  // Blocks. Repeats the request for a few seconds after a network error, throttling, a conflict or a server
+  // error, and with refreshed credentials after a rejection.
+  S3Response send_request(const S3Request& request);
+  S3Response read_metadata(const std::string& key);          // Blocks. Use it instead of HEAD.
+  const std::string& get_prefix() const { return prefix_; }  // Empty, or ends with '/'.
+  std::string format_location(const std::string& key) const;
+  std::string format_object_path(const std::string& key) const;  // /BUCKET/PREFIX/KEY, percent-encoded.
+
+ private:
+  std::string format_url(const S3Request& request) const;
+  S3Response send_once(const S3Request& request, const Credentials& credentials);
+
+  std::string endpoint_;
+  std::string bucket_;
+  std::string prefix_;
+  std::string region_;
+  std::optional<CredentialProvider> credentials_;  // Loaded once the configuration is validated.
+  std::optional<CertificateStore> certificates_;   // For an HTTPS endpoint.
+  CurlHandlePool handles_{/*idle_timeout=*/15s};
+};
+
+std::string format_s3_checksum(ByteView bytes);  // The value of x-amz-checksum-crc32c.
+
+}  // namespace obt

@@ -1,0 +1,436 @@
+// An object is staged as a multipart upload to its final key, and exposed by completing that upload. The
+// record staging/STAGING_NAME names the upload, because ListMultipartUploads does not say which gateway owns
+// an upload, and MinIO answers it only for an exact key.
+#include "archive/object_store/s3/s3_store.h"
+
+#include <deque>
+#include <future>
+#include <ranges>
+#include <set>
+#include <sstream>
+
+#include "archive/object_store/record_format.h"
+#include "archive/object_store/s3/s3_document.h"
+#include "archive/object_store/s3/s3_records.h"
+#include "base/core/rounding.h"
+#include "base/platform/worker_pool.h"
+#include "format/content/payload/part_index.h"
+
+namespace obt {
+namespace {
+
+constexpr const char* kSha256Header = "x-amz-meta-sha256";
+constexpr std::size_t kMaximumConcurrentJobs = 64;  // For each call of run_jobs().
+constexpr int kMaximumJobThreads = 256;  // For all calls together. A new gateway reads every log at once.
+constexpr std::size_t kMinimumCompletedPartsPerSecond = 10;
+constexpr std::size_t kKeysPerListing = 1000;
+constexpr std::size_t kMinimumListedKeyCount =
+    64;  // For fewer keys, HEAD requests are faster than a listing.
+constexpr std::size_t kMaximumPrefetchedChunks = 8;
+constexpr std::uint64_t kMaximumObjectBytes = INT64_MAX;
+constexpr std::size_t kMaximumConcurrentCopies = 128;
+constexpr std::uint64_t kMaximumCopiedPartBytes = 512 * kMebibyte;
+constexpr long kNotImplemented = 501;
+constexpr long kPartialContent = 206;
+constexpr long kRangeNotSatisfiable = 416;
+constexpr std::string_view kConflictCode = "ConditionalRequestConflict";
+constexpr auto kCompletionRejectionCodes =
+    std::to_array<std::string_view>({"PreconditionFailed", "NoSuchUpload", "InvalidPart", "InvalidPartOrder",
+                                     "EntityTooSmall", kConflictCode});
+
+enum class Comparison { kAbsent, kEqual, kDifferent };
+
+struct Upload {
+  std::string key;
+  std::string upload_id;
+
+  OBT_FIELDS(key, upload_id)
+};
+
+struct UploadedPart {
+  std::string etag;
+  std::string checksum;  // Empty for a copied part.
+
+  OBT_FIELDS(etag, checksum)
+};
+
+struct Receipt {
+  Upload upload;
+  std::map<std::size_t, UploadedPart> parts;  // By part number.
+
+  OBT_FIELDS(upload, parts)
+};
+
+std::string format_completion_body(const Receipt& receipt) {
+  pugi::xml_document document;
+  pugi::xml_node root = document.append_child("CompleteMultipartUpload");
+  root.append_attribute("xmlns") = "http://s3.amazonaws.com/doc/2006-03-01/";
+  for (const auto& [part_number, part] : receipt.parts) {
+    pugi::xml_node element = root.append_child("Part");
+    if (!part.checksum.empty()) element.append_child("ChecksumCRC32C").text() = part.checksum.c_str();
+    element.append_child("ETag").text() = part.etag.c_str();
+    element.append_child("PartNumber").text() = part_number;
+  }
+  std::ostringstream body;
+  document.save(body, "", pugi::format_raw);
+  return body.str();
+}
+
+// S3 may take minutes to complete a large upload, and meanwhile sends only an occasional space.
+std::chrono::seconds compute_completion_timeout(const Receipt& receipt) {
+  return kDefaultS3StallTimeout +
+         std::chrono::seconds(receipt.parts.size() / kMinimumCompletedPartsPerSecond);
+}
+
+// Whether the upload has to be started again.
+bool is_completion_rejected(const S3Response& response) {
+  return response.status == kPreconditionFailed || response.is_denied() ||
+         std::ranges::count(kCompletionRejectionCodes, response.error_code) > 0;
+}
+
+// The keys of one group differ only in their last two components.
+std::vector<std::set<std::string>> group_adjacent_keys(const std::set<std::string>& keys) {
+  std::vector<std::set<std::string>> groups;
+  std::string prefix;
+  for (const std::string& key : keys) {
+    if (groups.empty() || groups.back().size() == kKeysPerListing || !key.starts_with(prefix)) {
+      groups.emplace_back();
+      prefix = Path(key).parent_path().parent_path().native() + "/";
+    }
+    groups.back().insert(key);
+  }
+  return groups;
+}
+
+std::string format_staging_key(const std::string& name) { return fmt::format("{}/{}", kStagingKey, name); }
+
+S3Request create_part_request(const Upload& upload, std::size_t part_number) {
+  return {"PUT", upload.key, {{"partNumber", std::to_string(part_number)}, {"uploadId", upload.upload_id}}};
+}
+
+void abort_upload(S3Client& client, const Upload& upload) {
+  const S3Response response = client.send_request({"DELETE", upload.key, {{"uploadId", upload.upload_id}}});
+  if (!response.is_missing()) response.check_success();
+}
+
+class MultipartWriter final : public ObjectWriter {
+ public:
+  MultipartWriter(ObjectStore& store, S3Client& client, StagedObject object, Upload upload)
+      : store_(store), client_(client), object_(std::move(object)), receipt_{std::move(upload)} {}
+
+  bool link_file(FileSystem& /*file_system*/, const Path& /*path*/) override { return false; }
+
+  void write_part(std::size_t part_index, std::uint64_t /*offset*/, ByteView bytes) override {
+    const std::size_t part_number = part_index + 1;
+    const std::string checksum = format_s3_checksum(bytes);
+    S3Request request = create_part_request(receipt_.upload, part_number);
+    request.headers = {{kChecksumHeader, checksum}};
+    request.body = bytes;
+    S3Response response = client_.send_request(request);
+    response.check_success();
+    const std::scoped_lock lock(mutex_);
+    receipt_.parts[part_number] = {response.headers["etag"], checksum};
+  }
+
+  Bytes save_state() override {
+    const std::scoped_lock lock(mutex_);
+    return encode_value(receipt_);
+  }
+
+  bool resume_staging(const std::string& staging_name, ByteView state) override {
+    if (!store_.read_record(format_staging_key(staging_name))) return false;
+    abort_upload(client_, receipt_.upload);
+    receipt_ = decode_value<Receipt>(state);
+    store_.replace_record(format_staging_key(object_.staging_name), encode_record(receipt_.upload));
+    store_.remove_record(format_staging_key(staging_name));
+    return true;
+  }
+
+  StagedObject finish_object() override {
+    if (receipt_.parts.empty()) write_part(0, 0, {});  // An upload needs a part.
+    object_.receipt = encode_value(receipt_);
+    return object_;
+  }
+
+ private:
+  ObjectStore& store_;
+  S3Client& client_;
+  StagedObject object_;
+  std::mutex mutex_;
+  Receipt receipt_;
+};
+
+class S3Store final : public ObjectStore {
+ public:
+  S3Store(const ArchiveConfig& config, const std::string& owner_name, RandomSource& random)
+      : ObjectStore(owner_name, random), client_(config) {}
+
+  bool create_record(const std::string& key, ByteView bytes) override {
+    return records_.create_record(key, bytes);
+  }
+  void replace_record(const std::string& key, ByteView bytes) override {
+    records_.replace_record(key, bytes);
+  }
+  std::optional<Bytes> read_record(const std::string& key) override { return records_.read_record(key); }
+  void sync_records(const std::string& /*key*/) override {}  // S3 shows an object only once it is durable.
+  void remove_record(const std::string& key) override { records_.remove_record(key); }
+  std::vector<std::string> list_children(const std::string& key) override {
+    return records_.list_children(key, "");
+  }
+  std::vector<std::string> list_prefixed_children(const std::string& key,
+                                                  const std::string& name_prefix) override {
+    return records_.list_children(key, name_prefix);
+  }
+
+  void check_key_is_usable(const ObjectDescriptor& descriptor) override {
+    check_completion_is_allowed(descriptor.key);
+    if (was_occupied(descriptor.key) && compare_object(descriptor) == Comparison::kDifferent) {
+      throw Error(ErrorCode::kAlreadyExists, "{} exists with other content", format_location(descriptor.key));
+    }
+  }
+
+  std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
+                                             const ObjectDescriptor& descriptor) override {
+    const Upload upload = begin_upload(staging_name, descriptor, {{"x-amz-checksum-algorithm", "CRC32C"}});
+    return std::make_unique<MultipartWriter>(*this, client_, StagedObject{descriptor, staging_name}, upload);
+  }
+
+  // The upload has no checksum algorithm, because MinIO then rejects UploadPartCopy.
+  StagedObject stage_copy(const std::string& staging_name, const ObjectDescriptor& descriptor,
+                          const StagedObject& source, std::uint64_t size_bytes) override {
+    Receipt receipt{begin_upload(staging_name, descriptor, {})};
+    const std::uint64_t part_bytes = std::clamp(divide_rounding_up(size_bytes, 4 * kMaximumConcurrentCopies),
+                                                kMinimumPartBytes, kMaximumCopiedPartBytes);
+    const std::size_t part_count = divide_rounding_up(size_bytes, part_bytes);
+    for (std::size_t number = 1; number <= part_count; ++number) receipt.parts.try_emplace(number);
+    std::atomic<bool> is_copy_refused = false;
+    job_pool_.run_jobs(part_count, kMaximumConcurrentCopies, [&](std::size_t index) {
+      if (is_copy_refused) return;
+      S3Request request = create_part_request(receipt.upload, index + 1);
+      request.headers = {
+          {kCopySourceHeader, client_.format_object_path(source.descriptor.key)},
+          {"x-amz-copy-source-range", fmt::format("bytes={}-{}", index * part_bytes,
+                                                  std::min((index + 1) * part_bytes, size_bytes) - 1)}};
+      const S3Response response = client_.send_request(request);
+      if (response.is_denied() || response.status == kNotImplemented) return is_copy_refused.store(true);
+      receipt.parts.at(index + 1).etag =
+          parse_result(response, "CopyPartResult").document_element().child_value("ETag");
+    });
+    if (!is_copy_refused) return {descriptor, staging_name, encode_value(receipt)};
+    discard_staging(staging_name);
+    return download_and_upload(source.descriptor.key, size_bytes, *begin_object(staging_name, descriptor));
+  }
+
+  // No origin needs another verification: the server checks each part against the receipt, and parts cannot
+  // change.
+  bool expose_object(const StagedObject& object, StagingOrigin origin) override {
+    const auto receipt = decode_value<Receipt>(object.receipt);
+    const S3Response response = complete_upload(receipt);
+    if (!is_completion_rejected(response)) {
+      parse_result(response, "CompleteMultipartUploadResult");
+      const std::scoped_lock lock(mutex_);
+      if (origin == StagingOrigin::kThisProcess) completed_staging_names_.insert(object.staging_name);
+      return true;
+    }
+    abort_upload(client_, receipt.upload);
+    if (response.is_denied()) {
+      const std::scoped_lock lock(mutex_);
+      denied_receipts_[object.descriptor.key] = receipt;
+    }
+    return compare_object(object.descriptor) == Comparison::kEqual;
+  }
+
+  void discard_staging(const std::string& staging_name) override {
+    const std::string key = format_staging_key(staging_name);
+    if (!take_completed_name(staging_name)) {
+      const std::optional<Upload> upload = load_record<Upload>(*this, key);
+      if (!upload) return;
+      abort_upload(client_, *upload);
+    }
+    remove_record(key);
+  }
+
+  void read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) override {
+    read_object_range(descriptor, {0, kMaximumObjectBytes}, sink);
+  }
+
+  // The number of concurrent requests grows with each chunk, because the object's size is unknown.
+  void read_object_range(const ObjectDescriptor& descriptor, Range range, const ByteSink& sink) override {
+    std::deque<std::future<std::string>> chunks;
+    for (std::size_t depth = 1; !range.empty() || !chunks.empty(); ++depth) {
+      while (!range.empty() && chunks.size() < std::min(depth, kMaximumPrefetchedChunks)) {
+        const Range part{range.begin, std::min(range.end, range.begin + kMinimumPartBytes)};
+        range.begin = part.end;
+        chunks.push_back(
+            std::async(depth == 1 ? std::launch::deferred : std::launch::async | std::launch::deferred,
+                       &S3Store::download_range, this, descriptor.key, part));
+      }
+      const std::string chunk = chunks.front().get();
+      chunks.pop_front();
+      if (!chunk.empty()) sink(as_bytes(chunk));
+      if (chunk.size() < kMinimumPartBytes) return;
+    }
+  }
+
+  void read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) override {
+    const std::string chunk = download_range(key, {offset, offset + bytes.size()});
+    if (chunk.size() < bytes.size()) {
+      records_.confirm_object_size(key, offset + chunk.size(), /*is_upper_bound=*/true);
+      throw Error(ErrorCode::kMalformedData, "{} ends before offset {}", format_location(key),
+                  offset + bytes.size());
+    }
+    std::copy_n(as_bytes(chunk).data(), bytes.size(), bytes.data());
+  }
+
+  void remove_object(const std::string& key) override { remove_record(key); }
+
+  std::set<std::string> find_absent_objects(const std::set<std::string>& keys) override {
+    std::vector<std::set<std::string>> groups = group_adjacent_keys(keys);
+    std::vector<BlockingJob> jobs;
+    for (std::set<std::string>& group : groups) {
+      if (group.size() >= kMinimumListedKeyCount) jobs.emplace_back([&] { erase_listed_keys(group); });
+    }
+    run_jobs(std::exchange(jobs, {}));
+    std::set<std::string> absent_keys;
+    for (const std::string& key : groups | std::views::join) {
+      jobs.emplace_back([&] {
+        const S3Response response = client_.read_metadata(key);
+        if (!response.is_missing()) return response.check_success();
+        const std::scoped_lock lock(mutex_);
+        absent_keys.insert(key);
+      });
+    }
+    run_jobs(jobs);
+    return absent_keys;
+  }
+
+  void run_jobs(std::span<const BlockingJob> jobs) override {
+    job_pool_.run_jobs(jobs.size(), kMaximumConcurrentJobs, [&](std::size_t index) { jobs[index](); });
+  }
+
+  std::string format_location(const std::string& key) const override { return client_.format_location(key); }
+  bool is_remote() const override { return true; }
+
+ private:
+  Upload begin_upload(const std::string& staging_name, const ObjectDescriptor& descriptor,
+                      std::map<std::string, std::string> headers) {
+    check_key_is_usable(descriptor);
+    headers[kSha256Header] = format_hex(descriptor.sha256);
+    const S3Response response = client_.send_request({"POST", descriptor.key, {{"uploads", ""}}, headers});
+    const pugi::xml_document document = parse_result(response, "InitiateMultipartUploadResult");
+    Upload upload{descriptor.key, document.document_element().child_value("UploadId")};
+    replace_record(format_staging_key(staging_name), encode_record(upload));  // Precedes every part.
+    return upload;
+  }
+
+  // A conflict may be with another gateway's completion of this upload, which an abort would undo. So it is
+  // final only after the time that a completion may take.
+  S3Response complete_upload(const Receipt& receipt) {
+    const std::string body = format_completion_body(receipt);
+    const S3Request request{.method = "POST",
+                            .key = receipt.upload.key,
+                            .query = {{"uploadId", receipt.upload.upload_id}},
+                            .headers = {{"content-type", "application/xml"}, {"if-none-match", "*"}},
+                            .body = as_bytes(body),
+                            .stall_timeout = compute_completion_timeout(receipt)};
+    const auto deadline = std::chrono::steady_clock::now() + request.stall_timeout;
+    while (true) {
+      S3Response response = client_.send_request(request);  // It waits between its attempts.
+      if (response.error_code != kConflictCode || std::chrono::steady_clock::now() > deadline)
+        return response;
+    }
+  }
+
+  // Repeats a denied completion, whose upload is aborted, so that no object is staged in vain.
+  void check_completion_is_allowed(const std::string& key) {
+    std::unique_lock lock(mutex_);
+    if (!denied_receipts_.contains(key)) return;
+    const Receipt receipt = denied_receipts_.at(key);
+    lock.unlock();
+    if (const S3Response response = complete_upload(receipt); response.is_denied()) response.check_success();
+    lock.lock();
+    denied_receipts_.erase(key);
+  }
+
+  // For a bucket whose policy forbids copies, or a server without UploadPartCopy.
+  StagedObject download_and_upload(const std::string& key, std::uint64_t size_bytes, ObjectWriter& writer) {
+    const std::uint64_t part_bytes = compute_part_bytes(size_bytes);
+    job_pool_.run_jobs(
+        divide_rounding_up(size_bytes, part_bytes), kMaximumPrefetchedChunks, [&](std::size_t index) {
+          const Buffer part = Buffer::allocate(std::min(part_bytes, size_bytes - index * part_bytes));
+          read_range(key, index * part_bytes, part.get_view());
+          writer.write_part(index, index * part_bytes, part.get_view());
+        });
+    return writer.finish_object();
+  }
+
+  // Short at the end of the object.
+  std::string download_range(const std::string& key, Range range) {
+    S3Response response = client_.send_request(
+        {.method = "GET",
+         .key = key,
+         .headers = {{"range", fmt::format("bytes={}-{}", range.begin, range.end - 1)}}});
+    if (response.status == kRangeNotSatisfiable) return {};
+    response.check_success();
+    const bool is_partial = response.status == kPartialContent;
+    const std::uint64_t end_offset = (is_partial ? range.begin : 0) + response.body.size();
+    if (!is_partial || (end_offset < range.end &&
+                        !response.headers["content-range"].ends_with(fmt::format("/{}", end_offset))))
+      records_.confirm_object_size(key, end_offset);
+    if (response.body.size() > range.size() || (!is_partial && range.begin > 0))
+      throw Error(ErrorCode::kIo, "{} ignored the Range header", response.request_line);
+    return std::move(response.body);
+  }
+
+  bool take_completed_name(const std::string& staging_name) {
+    const std::scoped_lock lock(mutex_);
+    return completed_staging_names_.erase(staging_name) > 0;
+  }
+
+  Comparison compare_object(const ObjectDescriptor& descriptor) {
+    S3Response response = client_.read_metadata(descriptor.key);
+    if (!response.is_missing()) response.check_success();
+    const std::scoped_lock lock(mutex_);
+    occupied_keys_.erase(descriptor.key);
+    if (response.is_missing()) return Comparison::kAbsent;
+    if (response.headers[kSha256Header] == format_hex(descriptor.sha256)) return Comparison::kEqual;
+    occupied_keys_.insert(descriptor.key);
+    return Comparison::kDifferent;
+  }
+
+  bool was_occupied(const std::string& key) {
+    const std::scoped_lock lock(mutex_);
+    return occupied_keys_.contains(key);
+  }
+
+  // Erases the keys that one listing, which starts at the first of them, contains.
+  void erase_listed_keys(std::set<std::string>& keys) {
+    const Path directory = Path(client_.get_prefix() + *keys.begin()).parent_path();
+    const S3Request request{.method = "GET",
+                            .query = {{"list-type", "2"},
+                                      {"prefix", directory.parent_path().native() + "/"},
+                                      {"start-after", directory}}};
+    const pugi::xml_document document = parse_result(client_.send_request(request), "ListBucketResult");
+    for (const pugi::xpath_node& match : document.document_element().select_nodes("Contents/Key")) {
+      const std::string key = match.node().child_value();
+      if (key.starts_with(client_.get_prefix())) keys.erase(key.substr(client_.get_prefix().size()));
+    }
+  }
+
+  S3Client client_;
+  S3Records records_{client_, std::bind_front(&ObjectStore::create_staging_name, this)};
+  std::mutex mutex_;
+  std::set<std::string> completed_staging_names_;  // Until they are discarded. They have no upload to abort.
+  std::set<std::string> occupied_keys_;  // They had other content when an upload was to be completed.
+  std::map<std::string, Receipt> denied_receipts_;  // By key.
+  WorkerPool job_pool_{"obt-s3", kMaximumJobThreads};
+};
+
+}  // namespace
+
+std::unique_ptr<ObjectStore> create_s3_store(const ArchiveConfig& config, const std::string& owner_name,
+                                             RandomSource& random) {
+  return std::make_unique<S3Store>(config, owner_name, random);
+}
+
+}  // namespace obt

@@ -1,0 +1,91 @@
+#include "archive/publication/chain_verifier.h"
+
+#include "archive/publication/spilled_payload.h"
+#include "format/manifest/hash_chain.h"
+
+namespace obt {
+namespace {
+
+// A restore can remove any of a payload's spilled chunks, and a chunk can be as short as one segment.
+std::uint64_t get_discard_unit_bytes(const PayloadReader& reader) {
+  const auto* payload = dynamic_cast<const SpilledPayload*>(&reader);
+  return payload != nullptr ? payload->get_descriptor().segment_bytes : kMaximumSegmentBytes;
+}
+
+}  // namespace
+
+ChainVerifier::ChainVerifier(const Content& content)
+    : payload_bytes_(content.payload_bytes),
+      unmatched_claims_{{0, {kInitialChainState}}, {payload_bytes_, {content.payload_sha256}}} {}
+
+bool ChainVerifier::verify_part(PayloadReader& reader, Range part, const ByteSink& sink) {
+  bool is_valid = true;
+  for (std::uint64_t offset = part.begin; offset < part.end; offset += kMaximumFragmentBytes) {
+    const Range range{offset, std::min(offset + kMaximumFragmentBytes, part.end)};
+    const std::optional<Fragment> fragment = read_valid_fragment(reader, range);
+    if (!fragment) record_corrupt_segments(reader, range);
+    is_valid &= fragment && match_boundaries(*fragment);
+    if (is_valid) sink(fragment->data.get_view());
+  }
+  return is_valid;
+}
+
+std::optional<Fragment> ChainVerifier::read_verified_part(PayloadReader& reader, Range part) {
+  if (const std::optional<Fragment> fragment = read_valid_fragment(reader, part))
+    return match_boundaries(*fragment) ? fragment : std::nullopt;
+  if (!verify_part(reader, part, [](ByteView) {}))
+    return std::nullopt;  // Shorter reads locate the corruption.
+  throw Error(ErrorCode::kUnavailable, "two reads of payload range [{}, {}) differ", part.begin, part.end);
+}
+
+IntervalSet ChainVerifier::get_corrupt_ranges() const {
+  const std::scoped_lock lock(mutex_);
+  return corrupt_ranges_;
+}
+
+std::optional<Fragment> ChainVerifier::read_valid_fragment(PayloadReader& reader, Range range) const {
+  try {
+    Fragment fragment = reader.read_fragment(range);
+    if (fragment.descriptor.size_bytes == payload_bytes_ && verify_fragment(fragment)) return fragment;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kMalformedData && error.get_code() != ErrorCode::kNotFound) throw;
+  }
+  return std::nullopt;
+}
+
+void ChainVerifier::record_corrupt_segments(PayloadReader& reader, Range range) {
+  IntervalSet segments;
+  const std::uint64_t unit_bytes = get_discard_unit_bytes(reader);
+  for (std::uint64_t offset = range.begin; offset < range.end; offset += unit_bytes) {
+    const Range segment{offset, std::min(offset + unit_bytes, range.end)};
+    if (!read_valid_fragment(reader, segment)) segments.add_range(segment);
+  }
+  const std::scoped_lock lock(mutex_);
+  corrupt_ranges_ |= segments.empty() ? IntervalSet(range) : segments;
+}
+
+bool ChainVerifier::match_boundaries(const Fragment& fragment) {
+  return add_verified_range(
+      {fragment.offset, fragment.get_range().end, fragment.begin_state, fragment.end_state});
+}
+
+bool ChainVerifier::add_verified_range(const VerifiedRange& range) {
+  const std::uint64_t side_bytes = std::min(range.end - range.begin, kMaximumFragmentBytes);
+  const bool is_begin_match =
+      match_claim(range.begin, {range.begin_state, {range.begin, range.begin + side_bytes}});
+  const bool is_end_match = match_claim(range.end, {range.end_state, {range.end - side_bytes, range.end}});
+  return is_begin_match && is_end_match;
+}
+
+// Either side of a break in the chain may be the wrong one, so both are corrupt.
+bool ChainVerifier::match_claim(std::uint64_t boundary, const Claim& claim) {
+  const std::scoped_lock lock(mutex_);
+  const auto [other, is_first] = unmatched_claims_.emplace(boundary, claim);
+  if (is_first) return true;
+  const bool is_match = other->second.state == claim.state;
+  if (!is_match) corrupt_ranges_ |= IntervalSet{claim.range, other->second.range};
+  unmatched_claims_.erase(other);
+  return is_match;
+}
+
+}  // namespace obt

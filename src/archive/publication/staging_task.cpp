@@ -1,0 +1,418 @@
+#include "archive/publication/staging_task.h"
+
+#include <spdlog/spdlog.h>
+
+#include "archive/publication/part_writer.h"
+#include "base/core/rounding.h"
+#include "format/content/tar_packer.h"
+#include "format/content/zstd_stream.h"
+
+namespace obt {
+namespace {
+
+// Saving progress takes several syncs.
+constexpr std::uint64_t kMinimumProgressBytes = 32 * kMebibyte;
+constexpr std::uint64_t kMaximumProgressCount = 128;  // For each file.
+constexpr std::uint64_t kMaximumSmallObjectBytes = kMebibyte;
+constexpr Duration kDiscardRetryDelay = 2s;
+constexpr Duration kBaseDamageLifetime = 60s;  // Checking a damaged copy again reads the whole file.
+
+// S3's conditional write protects one key, but not the other names below a sequence number.
+void check_sequence_is_free(ObjectStore& store, const Path& key) {
+  for (const std::string& name : store.list_children(key.parent_path())) {
+    if (name != key.filename())
+      throw Error(ErrorCode::kAlreadyExists, "{} exists with other content",
+                  store.format_location(key.parent_path()));
+  }
+}
+
+}  // namespace
+
+StagingTask::StagingTask(PublisherContext& context, const StagingTarget& target, const Manifest& manifest,
+                         StagingSource source, Callback callback)
+    : context_(context),
+      environment_(context.environment),
+      object_store_(context.object_store),
+      is_small_upload_(object_store_.is_remote() && manifest.content->size_bytes <= kMaximumSmallObjectBytes),
+      queue_(is_small_upload_ ? context.small_upload_queue : context.bulk_queue),
+      descriptor_{target.key, manifest.content->sha256, manifest.content->is_directory},
+      content_(std::holds_alternative<ForeignPayload>(source) ? *std::get<ForeignPayload>(source).content
+                                                              : *manifest.content),
+      bases_(object_store_, target.visible_prefix, manifest.stream),
+      retained_sequence_(manifest.content->can_be_base && manifest.content->size_bytes > 0 &&
+                                 !context.is_inbox
+                             ? target.sequence
+                             : 0),
+      is_resent_base_(is_supply_stream(manifest.stream) &&
+                      manifest.stream.ends_with(format_hex(content_.sha256))),
+      predecessor_bytes_(target.predecessor_bytes),
+      known_base_damage_(context.base_damage),
+      rank_(compute_staging_rank(manifest,
+                                 environment_.loop.get_time() +
+                                     context.bulk_queue.get_backlog_delay(manifest.orbital_node) +
+                                     context.small_upload_queue.get_backlog_delay(manifest.orbital_node))),
+      source_(std::move(source)),
+      staging_name_(object_store_.create_staging_name()),
+      copy_staging_name_(retained_sequence_ == 0 ? "" : object_store_.create_staging_name()),
+      part_bytes_(compute_part_bytes(content_.size_bytes)),
+      callback_(std::move(callback)),
+      verifier_(content_) {
+  if (!std::holds_alternative<Path>(source_)) unverified_ranges_.add_range({0, content_.payload_bytes});
+}
+
+void StagingTask::start_jobs() {
+  if (!callback_) return discard_staging();
+  if (phase_ == Phase::kBegin) {
+    if (job_count_ == 0) start_first_job();
+    return;
+  }
+  if (phase_ == Phase::kDone) return;
+  if (is_base_missing_) return report_result(MissingBase{});
+  if (phase_ == Phase::kUnpacking && !error_) start_unpacking_jobs();
+  if (phase_ == Phase::kParts && !error_) uses_pipeline() ? start_pipeline_jobs() : start_verification_jobs();
+  if (phase_ == Phase::kDiagnosis) start_verification_jobs();
+  if (job_count_ > 0) return;
+  IntervalSet corrupt_ranges = verifier_.get_corrupt_ranges();
+  if (pipeline_) corrupt_ranges |= pipeline_->get_corrupt_ranges();
+  if (!corrupt_ranges.empty()) return report_result(corrupt_ranges);
+  if (needs_diagnosis()) {
+    phase_ = Phase::kDiagnosis;
+    return start_jobs();
+  }
+  // Only the whole hash chain proves that the payload is its sender's.
+  if (phase_ == Phase::kDiagnosis && error_->get_code() == ErrorCode::kInvalidArgument &&
+      !unverified_ranges_.empty())
+    return;
+  if (error_) return handle_error();
+  if (object_) return report_result(*object_);
+  if (phase_ == Phase::kUnpacking) {
+    submit_job(JobKind::kBulk, phase_, [this] { finish_object(); });
+  } else if (pipeline_ ? pipeline_->has_started_all_parts() : unverified_ranges_.empty()) {
+    submit_job(select_finishing_kind(), Phase::kUnpacking,
+               [this, reader = open_reader()] { finish_bytes(reader.get()); });
+  }
+}
+
+IntervalSet StagingTask::get_readable_ranges() const {
+  const auto* id = std::get_if<TransferId>(&source_);
+  return id != nullptr ? environment_.store.get_durable_ranges(*id)
+                       : IntervalSet(Range{0, content_.payload_bytes});
+}
+
+bool StagingTask::needs_diagnosis() const {
+  return phase_ == Phase::kParts && pipeline_ && error_ && content_.compression == Compression::kBlocks &&
+         (error_->get_code() == ErrorCode::kInvalidArgument || error_->get_code() == ErrorCode::kNotFound);
+}
+
+void StagingTask::start_first_job() {
+  // A resent base replaces an unreadable one, which may be the last copy until the payload is complete.
+  if (is_resent_base_ && !get_readable_ranges().contains_range({0, content_.payload_bytes})) return;
+  const MonotonicTime now = environment_.loop.get_time();
+  std::erase_if(known_base_damage_,
+                [&](const auto& item) { return now - item.second.second >= kBaseDamageLifetime; });
+  if (content_.base && known_base_damage_.contains(content_.base->sha256))
+    base_damage_ = known_base_damage_.at(content_.base->sha256).first;
+  submit_job(
+      JobKind::kRequest, Phase::kParts,
+      [this, reader = open_reader()] {
+        if (open_base()) begin_object(reader.get());
+      },
+      [this] {
+        record_base_damage();
+        if (writer_) reserve_space();
+      });
+}
+
+void StagingTask::handle_error() {
+  if (!content_.base || error_->get_code() != ErrorCode::kNotFound) return report_result(*error_);
+  error_ = Error(ErrorCode::kUnavailable, "{}", error_->what());
+  if (context_.base_cache &&
+      context_.base_cache->find_entry(bases_.format_stream_key(), content_.base->sha256)) {
+    context_.base_cache->remove_stream(bases_.format_stream_key());  // It may be the corrupt copy.
+    return report_result(*error_);
+  }
+  submit_job(
+      JobKind::kBulk, phase_, [this] { bases_.find_damage(*content_.base, base_damage_); },
+      [this] { record_base_damage(); });
+}
+
+// The next attempt, and other deltas with this base, then avoid the damaged copies.
+void StagingTask::record_base_damage() {
+  if (base_damage_ == BaseDamage()) return;
+  auto& [damage, time] = known_base_damage_[content_.base->sha256];
+  if (std::exchange(damage, base_damage_) != base_damage_) time = environment_.loop.get_time();
+}
+
+void StagingTask::cancel_task() {
+  callback_ = nullptr;
+  discard_staging();
+}
+
+void StagingTask::submit_job(JobKind kind, Phase next_phase, BlockingJob job,
+                             std::function<void()> handle_success, std::uint64_t memory_bytes) {
+  ++job_count_;
+  const auto completion = [this, next_phase, handle_success = std::move(handle_success),
+                           self = shared_from_this()](const std::optional<Error>& error) {
+    --job_count_;
+    if (!error) handle_success();
+    if (!error_) error_ = error;
+    if (error && phase_ == Phase::kDiagnosis) error_ = Error(ErrorCode::kUnavailable, "{}", error->what());
+    phase_ = next_phase;
+    start_jobs();
+  };
+  submit_work(kind, std::move(job), completion, memory_bytes);
+}
+
+void StagingTask::submit_work(JobKind kind, BlockingJob job, EventLoop::Completion completion,
+                              std::uint64_t memory_bytes) {
+  if (kind == JobKind::kBulk || is_small_upload_)
+    return queue_.submit_work(rank_, std::move(job), std::move(completion), memory_bytes);
+  environment_.loop.submit_work(WorkLane::kRequest, std::move(job), std::move(completion));
+}
+
+// Once the parts of a plain file are written, only requests and syncs remain.
+StagingTask::JobKind StagingTask::select_finishing_kind() const {
+  const bool is_plain_file = !content_.is_directory && content_.compression != Compression::kZstd &&
+                             !std::holds_alternative<Path>(source_);
+  return is_plain_file ? JobKind::kRequest : JobKind::kBulk;
+}
+
+SpaceReservation StagingTask::compute_space_reservation() const {
+  const std::uint64_t total_bytes = content_.size_bytes * (written_descriptor_ == descriptor_ ? 1 : 2);
+  return {is_linked_ && !content_.is_directory ? 0 : subtract_saturating(total_bytes, written_bytes_),
+          get_readable_ranges().contains_range({0, content_.payload_bytes})};
+}
+
+// A checkpoint needs space for its retained base too. A file that awaits its next contact does not keep a
+// complete one out of the store, nor a file its predecessor.
+void StagingTask::reserve_space() {
+  written_bytes_ = resumed_parts_.count_bytes();
+  const SpaceReservation reservation = compute_space_reservation();
+  std::uint64_t reserved_bytes = predecessor_bytes_;
+  for (const auto& [name, other] : context_.space_reservations) {
+    if (other.is_payload_complete || !reservation.is_payload_complete) reserved_bytes += other.size_bytes;
+  }
+  if (reservation.size_bytes > subtract_saturating(free_bytes_, reserved_bytes)) {
+    error_ = Error(ErrorCode::kStorageExhausted, "cannot stage {}: No space left on device for size_bytes={}",
+                   object_store_.format_location(descriptor_.key), content_.size_bytes);
+  } else if (reservation.size_bytes > part_bytes_) {
+    context_.space_reservations[staging_name_] = reservation;
+  }
+}
+
+bool StagingTask::uses_pipeline() const {
+  const bool is_file_verbatim =
+      content_.compression == Compression::kNone && content_.size_bytes == content_.payload_bytes;
+  return !is_linked_ && !std::holds_alternative<Path>(source_) && content_.size_bytes > 0 &&
+         content_.payload_bytes > 0 && (is_file_verbatim || content_.compression == Compression::kBlocks);
+}
+
+void StagingTask::start_pipeline_jobs() {
+  if (!pipeline_) {
+    PartPipeline::Options options{.open_reader = std::bind_front(&StagingTask::open_reader, this),
+                                  .read_base = read_base_,
+                                  .is_store_remote = object_store_.is_remote(),
+                                  .total_unhashed_bytes = context_.total_unhashed_bytes};
+    if (context_.base_cache && content_.base) {
+      if (const auto base =
+              context_.base_cache->find_entry(bases_.format_stream_key(), content_.base->sha256))
+        options.read_base = std::bind_front(&BaseRangeCache::Entry::read_range, base, read_base_);
+      if (retained_sequence_ != 0) {
+        cache_entry_ = context_.base_cache->create_entry();
+        options.cache_range = std::bind_front(&BaseRangeCache::Entry::write_range, cache_entry_);
+      }
+    }
+    pipeline_.emplace(content_, *writer_, std::move(options), std::move(resumed_parts_));
+  }
+  written_bytes_ = pipeline_->get_written_bytes();
+  if (context_.space_reservations.contains(staging_name_))
+    context_.space_reservations[staging_name_] = compute_space_reservation();
+  save_progress_if_due();
+  const IntervalSet readable_ranges = get_readable_ranges();
+  while (job_count_ < queue_.get_maximum_running_job_count()) {
+    std::optional<PartPipeline::Step> step = pipeline_->take_step(readable_ranges);
+    if (!step) break;
+    submit_job(JobKind::kBulk, phase_, std::move(step->job), std::move(step->completion), step->memory_bytes);
+  }
+  try {
+    if (job_count_ == 0 && pipeline_->has_started_all_parts()) pipeline_->check_result();
+  } catch (const Error& error) {
+    error_ = error;
+  }
+}
+
+void StagingTask::save_progress_if_due() {
+  if (is_saving_progress_ ||
+      written_bytes_ <
+          saved_bytes_ + std::max(kMinimumProgressBytes, content_.size_bytes / kMaximumProgressCount))
+    return;
+  saved_bytes_ = written_bytes_;
+  if (pipeline_->get_verified_parts().count_bytes() == 0) return;
+  is_saving_progress_ = true;
+  submit_job(
+      JobKind::kRequest, phase_,
+      [this, parts = pipeline_->get_verified_parts()] {
+        context_.staging_progress.save_progress(
+            {staging_name_, written_descriptor_, content_.payload_sha256, parts, writer_->save_state()});
+      },
+      [this] { is_saving_progress_ = false; });
+}
+
+void StagingTask::start_verification_jobs() {
+  for (const Range& range : unverified_ranges_& get_readable_ranges()) {
+    for (std::uint64_t index = divide_rounding_up(range.begin, part_bytes_);; ++index) {
+      const Range part{index * part_bytes_, std::min((index + 1) * part_bytes_, content_.payload_bytes)};
+      if (part.empty() || part.end > range.end) break;
+      if (job_count_ >= kMaximumRunningStagingJobs) return;
+      unverified_ranges_.remove_range(part);
+      submit_job(JobKind::kBulk, phase_, [this, reader = open_reader(), part] {
+        verifier_.verify_part(*reader, part, [](ByteView) {});
+      });
+    }
+  }
+}
+
+void StagingTask::start_unpacking_jobs() {
+  while (job_count_ < kMaximumRunningStagingJobs && next_unpacking_index_ < unpacking_jobs_.size()) {
+    submit_job(JobKind::kBulk, phase_, std::move(unpacking_jobs_[next_unpacking_index_++]));
+  }
+}
+
+void StagingTask::release_resources() {
+  pipeline_.reset();
+  writer_.reset();
+  context_.space_reservations.erase(staging_name_);
+  if (!cache_entry_) return;
+  object_ ? context_.base_cache->add_entry(bases_.format_stream_key(), content_, cache_entry_)
+          : context_.base_cache->discard_entry(cache_entry_);
+  cache_entry_.reset();
+}
+
+void StagingTask::report_result(const StagingResult& result) {
+  phase_ = Phase::kDone;
+  release_resources();
+  const Callback callback = callback_;  // The callback may cancel the task.
+  callback(result);
+}
+
+// It is retried, because the custody store cannot repair a payload while a staged hard link to it exists.
+void StagingTask::discard_staging() {
+  if (job_count_ > 0) return;  // The last job's completion calls this again.
+  release_resources();
+  EventLoop& loop = environment_.loop;
+  submit_work(
+      JobKind::kRequest,
+      [this] {
+        if (saved_bytes_ > 0) context_.staging_progress.remove_progress(staging_name_);
+        object_store_.discard_staging(staging_name_);
+        if (retained_sequence_ != 0) object_store_.discard_staging(copy_staging_name_);
+      },
+      [&loop, self = shared_from_this()](const std::optional<Error>& error) {
+        if (!error) return;
+        spdlog::warn("discarding staging {} will be retried: {}", self->staging_name_, error->what());
+        loop.schedule_callback(loop.get_time() + kDiscardRetryDelay, [self] { self->discard_staging(); });
+      });
+}
+
+std::shared_ptr<PayloadReader> StagingTask::open_reader() const {
+  if (const auto* payload = std::get_if<ForeignPayload>(&source_)) return payload->reader;
+  const auto* id = std::get_if<TransferId>(&source_);
+  if (!id || environment_.store.get_durable_ranges(*id).empty()) return nullptr;
+  return environment_.store.open_reader(*id);
+}
+
+// Returns false if the payload needs a base that the store lacks.
+bool StagingTask::open_base() {
+  if (!content_.base || std::holds_alternative<Path>(source_)) return true;
+  read_base_ = bases_.open_base(*content_.base, base_damage_);
+  is_base_missing_ = !read_base_;
+  return !is_base_missing_;
+}
+
+// The link precedes verification, so that the object store notices any write after it. The payload of another
+// transfer is copied, because a user who edits one visible file must not change a second.
+void StagingTask::begin_object(const PayloadReader* reader) {
+  if (is_resent_base_) verify_or_remove_base(object_store_, descriptor_, content_.size_bytes);
+  if (object_store_.is_remote() && descriptor_.key.starts_with("objects/"))
+    check_sequence_is_free(object_store_, descriptor_.key);
+  written_descriptor_ = retained_sequence_ == 0
+                            ? descriptor_
+                            : bases_.prepare_retention(descriptor_, retained_sequence_, content_.size_bytes);
+  writer_ = object_store_.begin_object(staging_name_, written_descriptor_);
+  writer_->set_final_size(content_.size_bytes);
+  free_bytes_ = writer_->measure_free_bytes();
+  if (content_.size_bytes >= kMinimumProgressBytes && uses_pipeline()) resume_staging();
+  if (resumed_parts_.count_bytes() > 0 || retained_sequence_ != 0) return;
+  if (!reader || content_.compression != Compression::kNone || !std::holds_alternative<TransferId>(source_))
+    return;
+  const std::optional<Path> path = reader->get_file_path();
+  FileSystem& file_system = environment_.file_system;
+  const std::optional<FileStatus> status = path ? file_system.get_status(*path) : std::nullopt;
+  is_linked_ =
+      status && status->size_bytes == content_.payload_bytes && writer_->link_file(file_system, *path);
+}
+
+void StagingTask::resume_staging() {
+  for (StagingProgress& progress : context_.staging_progress.load_progress(content_.payload_sha256)) {
+    if (progress.descriptor != written_descriptor_ ||
+        object_store_.is_staged_by_process(progress.staging_name) ||
+        !writer_->resume_staging(progress.staging_name, progress.writer_state))
+      continue;
+    context_.staging_progress.remove_progress(progress.staging_name);
+    resumed_parts_ = std::move(progress.parts);
+    return spdlog::info("event=staging_resumed key={} staged_bytes={}", descriptor_.key,
+                        resumed_parts_.count_bytes());
+  }
+}
+
+// A finished object may be named by an intent, so no later process may take it over.
+void StagingTask::finish_object() {
+  if (saved_bytes_ > 0) context_.staging_progress.remove_progress(staging_name_);
+  object_ = written_descriptor_ == descriptor_
+                ? writer_->finish_object()
+                : bases_.retain_and_stage(*writer_, copy_staging_name_, descriptor_, content_.size_bytes);
+}
+
+void StagingTask::finish_bytes(PayloadReader* reader) {
+  if (const auto* path = std::get_if<Path>(&source_)) {
+    write_stream([&](const ByteSink& sink) { read_local_copy(*path, sink); });
+  } else if (content_.payload_bytes == 0) {
+    write_stream([](const ByteSink&) {});
+  } else if (content_.compression == Compression::kZstd) {
+    write_stream([&](const ByteSink& sink) { decompress_payload(reader, sink); });
+  } else if ((!pipeline_ || content_.compression == Compression::kNone) &&
+             (content_.sha256 != content_.payload_sha256 || content_.size_bytes != content_.payload_bytes)) {
+    throw Error(ErrorCode::kInvalidArgument, "the manifest's file differs from its uncompressed payload");
+  }
+  unpacking_jobs_ = writer_->begin_unpacking();
+  if (unpacking_jobs_.empty()) finish_object();
+}
+
+void StagingTask::write_stream(const std::function<void(const ByteSink&)>& producer) {
+  write_verified_parts(*writer_, content_.size_bytes, content_.sha256, producer);
+}
+
+// The whole payload is already verified, so an invalid zstd stream is its sender's fault and not the disk's.
+void StagingTask::decompress_payload(PayloadReader* reader, const ByteSink& sink) const {
+  Decompressor decompressor(sink);
+  const ByteSink input = [&](ByteView bytes) { decompressor.append_bytes(bytes); };
+  if (!reader || !ChainVerifier(content_).verify_part(*reader, {0, content_.payload_bytes}, input)) {
+    throw Error(ErrorCode::kUnavailable, "the payload of {} changed after its verification", descriptor_.key);
+  }
+}
+
+void StagingTask::read_local_copy(const Path& path, const ByteSink& sink) const {
+  FileSystem& file_system = environment_.file_system;
+  const std::optional<FileStatus> status = file_system.get_status(path);
+  if (!status || status->is_special || status->is_directory != content_.is_directory) {
+    throw Error(ErrorCode::kInvalidArgument, "{} is missing or has another file type", path.string());
+  }
+  if (!content_.is_directory) return BulkReader(file_system, path, CacheMode::kDirect).read_to_end(sink);
+  // The store has the layout of another program's archive.
+  const Path root = Path(object_store_.format_location(kStagingKey)).parent_path();
+  const std::string key = path.lexically_normal().lexically_relative(root.lexically_normal());
+  if (!key.starts_with("inbox/")) return TarPacker(file_system, path, CacheMode::kDirect).write_archive(sink);
+  object_store_.read_object({key, content_.sha256, /*is_directory=*/true}, sink);
+}
+
+}  // namespace obt

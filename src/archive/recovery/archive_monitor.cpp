@@ -1,0 +1,255 @@
+#include "archive/recovery/archive_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "archive/object_store/store_check.h"
+#include "archive/publication/log_state.h"
+#include "archive/publication/publication_log.h"
+#include "archive/recovery/receipt_book.h"
+#include "custody/store/node_records.h"
+
+namespace obt {
+namespace {
+
+constexpr ProblemKind kStoreUnavailable{"store_unavailable", Severity::kCritical};
+constexpr ProblemKind kStoreEmpty{"store_empty", Severity::kCritical};
+constexpr ProblemKind kStoreForeign{"store_foreign", Severity::kCritical};
+constexpr ProblemKind kStoreRolledBack{"store_rolled_back", Severity::kCritical};
+
+constexpr std::string_view kMemoryRecord = "archive";
+constexpr std::string_view kRecoveriesRecord = "recovered_gateways";
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kProbeTimeout = 2s;
+
+Receipt create_epoch_receipt(std::uint64_t epoch) { return {kDeletionLogKey, {.epoch = epoch}}; }
+
+}  // namespace
+
+ArchiveMonitor::ArchiveMonitor(NodeContext& context, GuardedStore& store)
+    : context_(context),
+      store_(store),
+      registry_(*store.find_log_registry()),
+      memory_(read_node_record<Memory>(context.store, kMemoryRecord)),
+      recovered_epochs_(read_node_record<std::map<NodeId, std::uint64_t>>(context.store, kRecoveriesRecord)) {
+  for (const Receipt& receipt : memory_.failed_receipts) registry_.request_verification(receipt);
+  // A rollback must be noticed before the first request, also in the log of a former name, which no publisher
+  // reads.
+  for (const auto& [name, state] : load_log_states(context.store, context.cluster)) {
+    if (state.position.next_index > 0)
+      registry_.request_verification({format_log_key(Direction::kPush, name), state.position});
+  }
+  Probe probe = create_probe();
+  std::optional<Error> probe_error;
+  try {
+    run_probe(probe);
+  } catch (const Error& error) {
+    // `rm` and `prune` need a gateway on a full store, and after a power loss the store may start later.
+    if (error.get_code() != ErrorCode::kStorageExhausted && error.get_code() != ErrorCode::kUnavailable)
+      throw;
+    probe_error = error;
+  }
+  if (probe_error) store_.refuse_access(StoreAccess::kAny, probe_error->what());
+  finish_probe(std::move(probe), probe_error);
+  probe_timer_.arm_after(kProbeInterval);
+}
+
+Receipt ArchiveMonitor::get_receipt(const std::string& log_key) const {
+  const Receipt start{log_key, {.epoch = get_epoch()}};
+  const std::optional<Receipt> receipt = registry_.find_receipt(start.log);
+  return receipt && receipt->is_newer_than(start) ? *receipt : start;
+}
+
+// The record outlasts a restart during which that gateway is down.
+void ArchiveMonitor::record_recovery(NodeId gateway, std::uint64_t epoch) {
+  if (std::exchange(recovered_epochs_[gateway], epoch) != epoch && gateway != context_.self)
+    put_node_record(context_.store, kRecoveriesRecord, recovered_epochs_);
+}
+
+void ArchiveMonitor::accept_store(EventLoop::Completion completion) {
+  acceptances_.push_back(std::move(completion));
+  probe_timer_.arm_after(0s);
+}
+
+ArchiveMonitor::Probe ArchiveMonitor::create_probe() {
+  const std::optional<std::uint64_t>& configured_id = context_.cluster.archive.id;
+  Probe probe{.expected_ids = configured_id ? ArchiveIds{*configured_id} : memory_.ids};
+  registry_.request_routine_verification();
+  registry_.request_verification(create_epoch_receipt(memory_.epoch));
+  if (acceptances_.empty()) return probe;
+  probe.closed_logs.emplace();
+  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital))
+    probe.closed_logs->insert(format_log_key(Direction::kPush, context_.get_name(node)));
+  return probe;
+}
+
+void ArchiveMonitor::start_probe() {
+  if (std::exchange(is_probing_, true)) return;
+  success_count_ = store_.get_success_count();
+  timeout_timer_.arm_after(kProbeTimeout);
+  const auto probe = std::make_shared<Probe>(create_probe());
+  context_.loop.submit_work(
+      WorkLane::kRequest, [this, probe] { run_probe(*probe); },
+      [this, probe, acceptances = std::exchange(acceptances_, {})](std::optional<Error> error) {
+        is_probing_ = false;
+        timeout_timer_.cancel();
+        probe_timer_.arm_after(acceptances_.empty() ? kProbeInterval : 0s);
+        finish_probe(std::move(*probe), error);
+        if (!error && !is_store_identified_)
+          error = Error(ErrorCode::kInvalidArgument, "{}. {}", obstacle_->message, obstacle_->remedy);
+        for (const EventLoop::Completion& completion : acceptances) completion(error);
+        probe_observers.notify_observers();
+      });
+}
+
+void ArchiveMonitor::run_probe(Probe& probe) {
+  ObjectStore& store = store_.get_unguarded_store();
+  probe.store_ids = read_archive_ids(store);
+  if (!probe.has_expected_id()) return;
+  verify_receipts(probe);
+  if (!probe.failed_receipts.empty()) {
+    // The store may have been unmounted for a part of the verification.
+    probe.store_ids = read_archive_ids(store);
+    if (!probe.has_expected_id()) return;
+  }
+  if (probe.closed_logs) {
+    begin_epoch(store, *probe.closed_logs, probe.failed_receipts);
+    verify_receipts(probe);
+  }
+  // At first, and after a failed write, the probe writes too: the store may be full or read-only.
+  const std::uint64_t failed_write_count = store_.get_failed_write_count();
+  if (checked_failure_count_ == failed_write_count || !probe.failed_receipts.empty()) return;
+  check_store(store, name_);
+  if (failed_write_count > 0) check_free_space(store, name_);
+  checked_failure_count_ = failed_write_count;
+}
+
+void ArchiveMonitor::verify_receipts(Probe& probe) {
+  ObjectStore& store = store_.get_unguarded_store();
+  // They are listed first, so that none is of an epoch that begins during this probe.
+  std::vector<Receipt> receipts = registry_.list_unverified_receipts();
+  const std::uint64_t epoch_number = read_epoch_number(store);
+  receipts.push_back(create_epoch_receipt(epoch_number));  // It fails if that record is damaged.
+  probe.epoch = registry_.get_epoch();
+  if (probe.epoch->number != epoch_number)
+    probe.epoch = std::make_shared<Epoch>(read_epoch(store, epoch_number).value_or(Epoch()));
+
+  std::vector<BlockingJob> jobs;
+  jobs.reserve(receipts.size());
+  for (Receipt& receipt : receipts) {
+    jobs.emplace_back([&] {
+      if (open_log(store, receipt.log).matches_position(receipt.position, *probe.epoch))
+        registry_.mark_verified(std::exchange(receipt, {}));
+    });
+  }
+  store.run_jobs(jobs);
+  std::erase(receipts, Receipt());
+  probe.failed_receipts = std::move(receipts);
+  probe.has_compared_receipts = true;
+}
+
+// A store that completes other requests is only busy.
+void ArchiveMonitor::handle_probe_timeout() {
+  if (std::exchange(success_count_, store_.get_success_count()) != store_.get_success_count())
+    return timeout_timer_.arm_after(kProbeInterval);
+  is_store_readable_ = false;
+  if (!obstacle_) report_unavailability(fmt::format("no response for {} s", to_seconds(kProbeTimeout)));
+}
+
+// A full store fails only the probe's write, which is its last step.
+void ArchiveMonitor::finish_probe(Probe probe, const std::optional<Error>& error) {
+  const bool was_readable = std::exchange(is_store_readable_, !error || probe.has_compared_receipts);
+  const bool has_new_result =
+      probe.has_compared_receipts && (!is_store_identified_ || probe.epoch->number > get_epoch() ||
+                                      probe.failed_receipts != get_failed_receipts());
+  if (!error || (error->get_code() == ErrorCode::kStorageExhausted && has_new_result))
+    handle_probe_result(std::move(probe));
+  if (error)
+    report_unavailability(error->what(),
+                          error->get_code() == ErrorCode::kStorageExhausted && is_store_identified_);
+  // The obstacle of a full store may be unchanged.
+  if (obstacle_ && is_store_readable_ && !was_readable) obstacle_observers.notify_observers();
+}
+
+void ArchiveMonitor::handle_probe_result(Probe probe) {
+  is_store_identified_ = probe.has_expected_id();
+  if (!is_store_identified_) {
+    ArchiveObstacle obstacle = explain_identity(probe);
+    store_.refuse_access(StoreAccess::kAny, obstacle.message);
+    return set_obstacle(std::move(obstacle));
+  }
+  store_.set_write_check([&store = store_.get_unguarded_store(), ids = probe.expected_ids] {
+    return Probe{.expected_ids = ids, .store_ids = read_archive_ids(store)}.has_expected_id();
+  });
+  probe.failed_receipts.resize(std::min(probe.failed_receipts.size(), kMaximumReceiptCount));
+  const Memory memory{probe.store_ids, std::max(memory_.epoch, probe.epoch->number), probe.failed_receipts};
+  if (std::exchange(memory_, memory) != memory) {
+    put_node_record(context_.store, kMemoryRecord, memory_);
+    context_.store.request_commit([] {});
+  }
+  if (probe.epoch->number > get_epoch()) {
+    spdlog::info("event=archive_epoch_found epoch={}", probe.epoch->number);
+    registry_.set_epoch(*probe.epoch);
+    epoch_observers.notify_observers();
+  }
+  const std::optional<ArchiveObstacle> obstacle =
+      probe.failed_receipts.empty() ? std::nullopt : std::optional(explain_rollback(probe));
+  obstacle ? store_.refuse_access(StoreAccess::kWrite, obstacle->message) : store_.allow_access();
+  set_obstacle(obstacle);
+}
+
+ArchiveObstacle ArchiveMonitor::explain_identity(const Probe& probe) const {
+  const std::string& store = context_.cluster.archive.store;
+  if (probe.expected_ids.empty()) {
+    return {
+        probe.store_ids.empty() ? kStoreEmpty : kStoreForeign,
+        fmt::format("store {} may be empty or foreign, because the cluster file has no archive id", store),
+        "If it is the fleet's store, run `obt archive format`, and give every archive node that cluster "
+        "file."};
+  }
+  const std::string remedy =
+      "Mount or configure the fleet's store. To replace a lost archive, delete `id` from [archive] in the "
+      "cluster "
+      "file, and run `obt archive format`.";
+  if (probe.store_ids.empty()) {
+    return {kStoreEmpty,
+            fmt::format("store {} is empty, but the fleet has archive {:016x}", store,
+                        probe.expected_ids.front()),
+            remedy};
+  }
+  return {kStoreForeign,
+          fmt::format("store {} is foreign: it holds archive {:016x}, but the fleet has archive {:016x}",
+                      store, probe.store_ids.front(), probe.expected_ids.front()),
+          remedy};
+}
+
+ArchiveObstacle ArchiveMonitor::explain_rollback(const Probe& probe) const {
+  const auto& [log, position] = probe.failed_receipts.front();
+  return {kStoreRolledBack,
+          fmt::format("store {} was rolled back or has lost records: {} is missing, damaged or different",
+                      context_.cluster.archive.store,
+                      position.epoch > probe.epoch->number
+                          ? fmt::format("the record of epoch {}", position.epoch)
+                          : RecordLog(store_, log).format_key(position.next_index - 1)),
+          fmt::format("Put the records back, or continue without them: obt archive accept --node {}", name_)};
+}
+
+// A rollback stays reported, because only a successful probe can show that it has ended.
+void ArchiveMonitor::report_unavailability(const std::string& cause, bool is_store_full) {
+  if (obstacle_ && obstacle_->kind.name == kStoreRolledBack.name) return;
+  set_obstacle(
+      {{kStoreUnavailable, fmt::format("store {} is unavailable: {}", context_.cluster.archive.store, cause),
+        "Check the store, and the gateway's network, credentials and clock.", is_store_full}});
+}
+
+void ArchiveMonitor::set_obstacle(std::optional<ArchiveObstacle> obstacle) {
+  if (obstacle && obstacle_ ? obstacle->message == obstacle_->message : !obstacle && !obstacle_) return;
+  if (obstacle_ && (!obstacle || obstacle->kind.name != obstacle_->kind.name))
+    context_.problems.clear_problem(obstacle_->kind);
+  obstacle_ = std::move(obstacle);
+  if (obstacle_)
+    context_.problems.report_problem(obstacle_->kind,
+                                     {.message = obstacle_->message, .remedy = obstacle_->remedy});
+  obstacle_observers.notify_observers();
+}
+
+}  // namespace obt

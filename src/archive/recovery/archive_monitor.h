@@ -1,0 +1,102 @@
+// Decides whether a gateway may use its store: it must have the fleet's identity, and match every receipt.
+// See journal/archive-epochs.md.
+#pragma once
+
+#include "archive/object_store/guarded_store.h"
+#include "archive/recovery/archive_identity.h"
+#include "base/core/observer_list.h"
+#include "custody/messaging/node_context.h"
+
+namespace obt {
+
+// Why a gateway cannot publish.
+struct ArchiveObstacle {
+  ProblemKind kind;
+  std::string message;
+  std::string remedy;
+  bool is_store_full = false;  // The store is otherwise usable.
+};
+
+class ArchiveMonitor {
+ public:
+  ArchiveMonitor(NodeContext& context, GuardedStore& store);  // Blocks for a first probe.
+
+  const std::optional<ArchiveObstacle>& get_obstacle() const { return obstacle_; }
+  bool is_store_identified() const { return is_store_identified_; }
+  // Also false while the last probe could not read the store, which may have been restored meanwhile.
+  bool has_current_store() const { return is_store_identified_ && is_store_readable_; }
+  // Not empty while the store is rolled back. The gateway then neither writes nor releases.
+  const std::vector<Receipt>& get_failed_receipts() const { return memory_.failed_receipts; }
+  std::uint64_t get_epoch() const { return registry_.get_epoch()->number; }
+  Receipt get_receipt(const std::string& log_key) const;  // In this epoch.
+  LogRegistry& get_registry() const { return registry_; }
+  // Whether the logs of this epoch have the outcomes that only that gateway had.
+  bool has_recovered(NodeId gateway) const { return get_recovered_epoch(gateway) >= get_epoch(); }
+  // The same for this gateway and the newest epoch on its disk. After a restart, get_epoch() is 0 until a
+  // probe succeeds.
+  bool has_recovered_stored_epoch() const { return get_recovered_epoch(context_.self) >= memory_.epoch; }
+  void record_recovery(NodeId gateway, std::uint64_t epoch);
+  // Begins an epoch: the operator declares that the store is the archive, whatever it lacks.
+  void accept_store(EventLoop::Completion completion);
+
+  ObserverList<> obstacle_observers;
+  ObserverList<> epoch_observers;  // Before the gateway writes in the new epoch.
+  ObserverList<> probe_observers;
+
+ private:
+  struct Memory {
+    ArchiveIds ids;  // They identify the store while the cluster file has no id.
+    std::uint64_t epoch = 0;
+    std::vector<Receipt> failed_receipts;
+
+    bool operator==(const Memory&) const = default;
+    OBT_FIELDS(ids, kRetiredField<std::vector<Bytes>>, epoch, failed_receipts)
+  };
+  struct Probe {
+    ArchiveIds expected_ids;
+    std::optional<std::set<std::string>> closed_logs;  // Set if the probe is to begin an epoch.
+    // The results.
+    ArchiveIds store_ids;
+    std::shared_ptr<const Epoch> epoch;
+    std::vector<Receipt> failed_receipts;
+    bool has_compared_receipts = false;
+
+    bool has_expected_id() const {
+      return std::ranges::find_first_of(store_ids, expected_ids) != store_ids.end();
+    }
+  };
+
+  std::uint64_t get_recovered_epoch(NodeId gateway) const {
+    return recovered_epochs_.contains(gateway) ? recovered_epochs_.at(gateway) : 0;
+  }
+  Probe create_probe();
+  void start_probe();
+  // Both run on a worker thread, one probe at a time.
+  void run_probe(Probe& probe);
+  void verify_receipts(Probe& probe);
+  void finish_probe(Probe probe, const std::optional<Error>& error);
+  void handle_probe_result(Probe probe);
+  void handle_probe_timeout();
+  ArchiveObstacle explain_identity(const Probe& probe) const;
+  ArchiveObstacle explain_rollback(const Probe& probe) const;
+  void report_unavailability(const std::string& cause, bool is_store_full = false);
+  void set_obstacle(std::optional<ArchiveObstacle> obstacle);
+
+  NodeContext& context_;
+  GuardedStore& store_;
+  LogRegistry& registry_;
+  const std::string name_ = context_.get_name(context_.self);
+  Memory memory_;
+  std::map<NodeId, std::uint64_t> recovered_epochs_;
+  std::optional<ArchiveObstacle> obstacle_;
+  std::vector<EventLoop::Completion> acceptances_;
+  std::uint64_t success_count_ = 0;  // The store's, when the last probe or its timeout started.
+  std::optional<std::uint64_t> checked_failure_count_;  // For run_probe().
+  bool is_store_identified_ = false;
+  bool is_store_readable_ = false;
+  bool is_probing_ = false;
+  Timer probe_timer_{context_.loop, [this] { start_probe(); }};
+  Timer timeout_timer_{context_.loop, [this] { handle_probe_timeout(); }};
+};
+
+}  // namespace obt

@@ -1,0 +1,48 @@
+// In a new epoch, compares this gateway's catalog with the logs, and logs the outcomes that only it has.
+#pragma once
+
+#include "archive/files/catalog_indexer.h"
+#include "archive/recovery/archive_monitor.h"
+
+namespace obt {
+
+// Whether a publication log has a decision for the transfer.
+bool is_logged_outcome(const TransferStatus& status);
+// Looks up which of the files the store lacks. Blocks and throws Error.
+std::vector<PublicationOutcome> create_restatements(const PublishedFiles& files,
+                                                    std::vector<TransferStatus> statuses);
+
+class LogRecovery {
+ public:
+  LogRecovery(const NodeContext& context, ArchiveMonitor& monitor, Catalog& catalog,
+              std::shared_ptr<ObjectStore> store, Publisher& publisher);
+
+  bool is_finished() const { return monitor_.has_recovered(context_.self); }
+
+  ObserverList<> completion_observers;
+
+ private:
+  struct Differences {
+    std::map<std::string, std::vector<PublicationOutcome>> lost_outcomes;  // By the name of their node.
+    std::vector<TransferStatus> changed_outcomes;                          // As a log has them.
+  };
+
+  void start_recovery();
+  JobAttempt prepare_comparison();
+  void compare_log(const std::string& node_name, Differences& differences) const;
+  void resolve_differences(Differences differences, std::uint64_t epoch);
+  void finish_recovery(std::uint64_t epoch);
+
+  const NodeContext& context_;
+  ArchiveMonitor& monitor_;
+  Catalog& catalog_;
+  const std::shared_ptr<ObjectStore> store_;
+  const PublishedFiles files_{catalog_, store_};
+  Publisher& publisher_;
+  RetriedJob comparison_job_{context_.loop,
+                             context_.problems,
+                             {.subject = "recovery", .action = "compare the catalog with the store"},
+                             [this] { return prepare_comparison(); }};
+};
+
+}  // namespace obt

@@ -1,0 +1,113 @@
+#include "archive/recovery/outcome_witness.h"
+
+#include "archive/recovery/log_recovery.h"
+#include "archive/status/status_text.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kMaximumStatusesPerList = 32;
+
+}  // namespace
+
+OutcomeWitness::OutcomeWitness(NodeContext& context, MessageRouter& router, Ledger& ledger, Catalog& catalog,
+                               ReceiptKeeper& receipts)
+    : context_(context), router_(router), ledger_(ledger), catalog_(catalog), receipts_(receipts) {
+  router_.add_handler<OutcomeQuery>(std::bind_front(&OutcomeWitness::handle_query, this));
+  router_.add_handler<FileNotice>(std::bind_front(&OutcomeWitness::handle_notice, this));
+}
+
+void OutcomeWitness::handle_query(const MessageOrigin& origin, const OutcomeQuery& query) {
+  if (!receipts_.accept_receipt(origin, query.receipt)) return;
+  const auto list = std::make_shared<OutcomeList>();
+  const auto missing_query = std::make_shared<CatalogQuery>(missing_query_);
+  const auto visible_query = std::make_shared<CatalogQuery>(visible_query_);
+  const auto abandoned_query = std::make_shared<CatalogQuery>(abandoned_query_);
+  context_.loop.submit_work(
+      WorkLane::kRequest,
+      [this, list, query, missing_query, visible_query, abandoned_query] {
+        *list = read_outcomes(query);
+        for (const TransferStatus& file : list_next_page(catalog_, *missing_query))
+          list->missing_ids.push_back(file.id);
+        for (const TransferStatus& file : list_next_page(catalog_, *abandoned_query))
+          list->abandoned_ids.push_back(file.id);
+        if (!query.has_deleted_files && !has_deleted_pushes(catalog_, /*node_name=*/"")) return;
+        for (const TransferStatus& file : list_next_page(catalog_, *visible_query))
+          (file.is_deleted ? list->deleted_ids : list->undeleted_ids).push_back(file.id);
+      },
+      [this, list, query, missing_query, visible_query, abandoned_query,
+       gateway = origin.node](const std::optional<Error>& error) {
+        if (error) return;  // The gateway asks again.
+        missing_query_ = *missing_query;
+        visible_query_ = *visible_query;
+        abandoned_query_ = *abandoned_query;
+        // A push that was abandoned here stays in the ledger until the archive has logged that.
+        std::erase_if(list->statuses,
+                      [&](const TransferStatus& status) { return ledger_.find_entry(status.id); });
+        for (const TransferStatus& status : list->statuses) list->ids.push_back(status.id);
+        if (!query.are_statuses_requested) list->statuses.clear();
+        router_.send_message(gateway, *list);
+      });
+}
+
+OutcomeList OutcomeWitness::read_outcomes(const OutcomeQuery& query) const {
+  const std::size_t limit = query.are_statuses_requested ? kMaximumStatusesPerList : kMaximumIdsPerMessage;
+  OutcomeList list{.nonce = query.nonce, .cursor = query.after_cursor};
+  std::vector<CatalogEvent> events;
+  try {
+    events = catalog_.wait_for_events(query.after_cursor, limit, 0s);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kInvalidArgument) throw;
+    return read_outcomes({query.nonce, 0, query.are_statuses_requested});  // The cursor is from another disk.
+  }
+  list.is_at_end = events.size() < limit;
+  for (CatalogEvent& event : events) {
+    list.cursor = event.cursor;
+    event.status.idempotency_key.clear();
+    event.status.path.clear();
+    if (is_logged_outcome(event.status)) list.statuses.push_back(std::move(event.status));
+  }
+  return list;
+}
+
+void OutcomeWitness::handle_notice(const MessageOrigin& origin, const FileNotice& notice) {
+  if (!context_.is_gateway(origin.node)) return;
+  set_missing_flags(notice.missing_ids, true);
+  set_missing_flags(notice.restored_ids, false);
+  mark_recovered_files(notice.recovered_ids);
+  if (notice.deleted_ids.empty() && notice.undeleted_ids.empty()) return;
+  // After an error the next OutcomeList causes another notice.
+  context_.loop.submit_work(
+      WorkLane::kRequest,
+      [this, notice] {
+        catalog_.apply_change({.deleted_ids = notice.deleted_ids, .undeleted_ids = notice.undeleted_ids});
+      },
+      [](const std::optional<Error>&) {});
+}
+
+void OutcomeWitness::mark_recovered_files(const std::vector<TransferId>& ids) {
+  catalog_.load_statuses(ids, [this, ids] {
+    for (const TransferId& id : ids) {
+      std::optional<TransferStatus> status = catalog_.find_status(id);
+      if (!status || !is_logged_outcome(*status) ||
+          (status->state != TransferState::kVisible && !status->is_missing))
+        continue;
+      status->state = TransferState::kRecovered;
+      status->sequence = 0;
+      status->path = format_visible_path(context_.cluster, *status);
+      catalog_.amend_status(copy_with_missing_flag(*status, false));
+    }
+  });
+}
+
+void OutcomeWitness::set_missing_flags(const std::vector<TransferId>& ids, bool is_missing) {
+  catalog_.load_statuses(ids, [this, ids, is_missing] {
+    for (const TransferId& id : ids) {
+      const std::optional<TransferStatus> status = catalog_.find_status(id);
+      if (status && is_logged_outcome(*status) && !status->path.empty() && status->is_missing != is_missing)
+        catalog_.amend_status(copy_with_missing_flag(*status, is_missing));
+    }
+  });
+}
+
+}  // namespace obt

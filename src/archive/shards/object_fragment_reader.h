@@ -1,0 +1,36 @@
+// Serves the object at a content's `origin` as an uncompressed payload, without copying it.
+#pragma once
+
+#include <mutex>
+
+#include "archive/object_store/object_store.h"
+#include "format/manifest/manifest.h"
+
+namespace obt {
+
+// The store has no hash chain for the object, so this computes the chain while the object is read.
+class ObjectFragmentReader {
+ public:
+  ObjectFragmentReader(ObjectStore& store, Content content) : store_(store), content_(std::move(content)) {}
+
+  // Blocks, and is thread-safe. Throws kNotFound or kMalformedData if the file was deleted or changed.
+  Fragment read_fragment(const PayloadDescriptor& descriptor, Range range);
+  const Content& get_content() const { return content_; }
+
+ private:
+  struct Block {
+    Bytes bytes;
+    std::vector<ChainState> states;  // At each multiple of kMinimumSegmentBytes in it, and at its end.
+  };
+
+  const Block& get_block(std::uint64_t index);
+  Block read_block(std::uint64_t index);
+
+  ObjectStore& store_;
+  const Content content_;
+  std::mutex mutex_;
+  std::vector<ChainState> block_end_states_;
+  std::map<std::uint64_t, Block> cached_blocks_;
+};
+
+}  // namespace obt

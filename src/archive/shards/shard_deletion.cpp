@@ -1,0 +1,146 @@
+#include "archive/shards/shard_deletion.h"
+
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+#include "archive/shards/legacy_shards.h"
+#include "archive/shards/shard_sweeper.h"
+#include "archive/shards/shard_versions.h"
+
+namespace obt {
+namespace {
+
+// The tombstone names the version, so it never hides a later put. Legacy entries have only their fields.
+void create_tombstone(ObjectStore& store, const ShardEntry& entry) {
+  const bool is_record_damaged = entry.content == Content();  // See find_entry_for_deletion().
+  if (entry.version.empty() && !is_record_damaged &&
+      load_record<ShardEntry>(store, format_name_key(entry.object)) != entry)
+    return;
+  store.create_record(format_tombstone_key(entry), encode_record(entry));
+}
+
+void apply_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion) {
+  std::vector<BlockingJob> jobs;
+  jobs.reserve(deletion.entries.size());
+  for (const ShardEntry& entry : deletion.entries) {
+    jobs.emplace_back([&] { create_tombstone(store, entry); });
+  }
+  store.run_jobs(jobs);
+  store.create_record(join_key(kShardDeletionsKey, name), encode_record(deletion));
+}
+
+// Returns the entries whose names it has removed.
+std::vector<ShardEntry> delete_without_records(ObjectStore& store, std::span<const ShardEntry> entries,
+                                               const ShardUsageReader& get_usage) {
+  const ShardUsage usage = get_usage();
+  std::vector<ShardEntry> removed_entries(entries.begin(), entries.end());
+  std::vector<BlockingJob> jobs;
+  jobs.reserve(entries.size());
+  for (ShardEntry& entry : removed_entries) {
+    jobs.emplace_back([&] {
+      if (!remove_name_records(store, entry, usage)) entry = {};
+    });
+  }
+  store.run_jobs(jobs);
+  sweep_unused_keys(store, get_usage);
+  std::erase(removed_entries, ShardEntry());
+  return removed_entries;
+}
+
+}  // namespace
+
+void request_collection(ObjectStore& store, std::vector<ShardEntry> replaced_entries) {
+  store.create_record(join_key(kShardRetirementsKey, store.create_staging_name()),
+                      encode_record(Retirement{std::move(replaced_entries)}));
+}
+
+void record_shard_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion) {
+  store.create_record(join_key(kShardRetirementsKey, name), encode_record(deletion));
+  finish_shard_deletion(store, name, deletion);
+}
+
+void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time,
+                   const ShardUsageReader& get_usage, const DeletionDeferrer& defer_deletion) {
+  OBT_CHECK(!entries.empty());
+  require_upgraded_gateways(store);
+  const std::string name = store.create_staging_name();
+  const Retirement deletion{{entries.begin(), entries.end()}, time};
+  // `name` is new, so no earlier attempt can have finished.
+  const auto record_new_deletion = [&] {
+    store.create_record(join_key(kShardRetirementsKey, name), encode_record(deletion));
+    apply_deletion(store, name, deletion);
+  };
+  if (!try_write(record_new_deletion)) {
+    const Retirement removal{delete_without_records(store, entries, get_usage), time};
+    try {
+      record_shard_deletion(store, name, deletion);
+    } catch (const Error&) {
+      const bool is_complete = removal.entries.size() == entries.size();
+      if (!removal.entries.empty()) defer_deletion(is_complete ? name : store.create_staging_name(), removal);
+      if (!is_complete) throw;
+    }
+  }
+  spdlog::info("event=shards_deleted count={} first={}", entries.size(), entries.front().object);
+}
+
+// The lowest version goes first, so that none of them decides the name meanwhile.
+bool remove_name_records(ObjectStore& store, const ShardEntry& entry, const ShardUsage& usage) {
+  const std::string name_hash = compute_name_hash(entry.object);
+  std::vector<std::string> keys{format_name_key(entry.object)};
+  for (const auto& [version, records] : list_name_versions(store, name_hash)) {
+    if (version > entry.version || !records.has_put) continue;
+    for (const std::string_view suffix : {kIntentRecordSuffix, kPutRecordSuffix})
+      keys.push_back(format_version_key(name_hash, version, suffix));
+  }
+  std::set<std::string> index_keys;
+  for (const std::string& key : keys) {
+    const std::optional<ShardEntry> stored_entry = load_intact_record<ShardEntry>(store, key);
+    if (!stored_entry || stored_entry->object.empty()) continue;
+    if (stored_entry->is_inline && usage.payload_digests.contains(stored_entry->content.payload_sha256))
+      return false;
+    index_keys.insert(format_index_key(*stored_entry));
+  }
+  keys.insert(keys.end(), index_keys.begin(), index_keys.end());
+  for (const std::string& key : keys) store.remove_record(key);
+  return true;
+}
+
+void finish_shard_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion) {
+  if (!load_intact_record<Retirement>(store, join_key(kShardDeletionsKey, name)))
+    apply_deletion(store, name, deletion);
+}
+
+std::vector<Retirement> list_shard_deletions(ObjectStore& store,
+                                             std::map<std::string, Retirement> deferred_deletions) {
+  std::map<std::string, Retirement> records = load_children<Retirement>(store, kShardDeletionsKey);
+  records.merge(deferred_deletions);
+  std::vector<Retirement> deletions;
+  deletions.reserve(records.size());
+  for (auto& [name, deletion] : records) deletions.push_back(std::move(deletion));
+  std::ranges::stable_sort(deletions, {}, &Retirement::deletion_time);
+  return deletions;
+}
+
+std::vector<ShardEntry> select_expired_shards(std::vector<ShardEntry> shards,
+                                              const ShardRetentionRule& rule) {
+  std::vector<std::size_t> indexes(shards.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::stable_sort(indexes, {}, [&](std::size_t index) {
+    return std::pair(get_put_number(shards[index]), shards[index].put_time);
+  });
+  std::size_t expired_count = indexes.size() - std::min<std::size_t>(indexes.size(), rule.kept_count);
+  // The shards without put_time are first, in no known order. If the rule keeps one, it may be any.
+  if (expired_count < indexes.size() && !shards[indexes[expired_count]].put_time) expired_count = 0;
+  indexes.resize(expired_count);
+  std::ranges::sort(indexes);
+  std::vector<ShardEntry> expired_shards;
+  for (const std::size_t index : indexes) {
+    ShardEntry& shard = shards[index];
+    if (!rule.put_before || (shard.put_time && shard.put_time < rule.put_before))
+      expired_shards.push_back(std::move(shard));
+  }
+  return expired_shards;
+}
+
+}  // namespace obt

@@ -1,0 +1,46 @@
+// Deletes the names of shards. ShardCollection deletes their content once nothing uses it.
+#pragma once
+
+#include "archive/shards/shard_scan.h"
+#include "archive/shards/shard_store.h"
+
+namespace obt {
+
+// Entries that have lost their names. The record stays until their content is deleted or has another name.
+struct Retirement {
+  std::vector<ShardEntry> entries;
+  std::optional<WallTime> deletion_time;  // Absent if the entries were replaced.
+
+  OBT_FIELDS(entries, deletion_time)
+};
+
+struct ShardRetentionRule {
+  std::uint64_t kept_count = 0;  // The shards that were put last.
+  std::optional<WallTime> put_before;
+};
+
+// Takes the arguments of a record_shard_deletion() that has to be repeated.
+using DeletionDeferrer = std::function<void(const std::string& name, const Retirement& deletion)>;
+
+void request_collection(ObjectStore& store, std::vector<ShardEntry> replaced_entries);
+
+// Records the deletion first, so that finish_shard_deletion() can repeat it after a crash. Throws
+// kUnavailable while an outdated gateway shares the store. In a full store, it first removes the names and
+// the content that get_usage() does not need, and defers the record if the store stays full.
+void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time,
+                   const ShardUsageReader& get_usage, const DeletionDeferrer& defer_deletion);
+void record_shard_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion);
+// Deletes `entry` and the earlier versions of its name without a write. Does nothing, and returns false, if
+// one of their records has a payload of `usage`.
+bool remove_name_records(ObjectStore& store, const ShardEntry& entry, const ShardUsage& usage);
+// `name` is a child of shards/retirements. An entry that has been put again is kept.
+void finish_shard_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion);
+// Also has deferred_deletions, which the store may have recorded meanwhile. The oldest is first.
+std::vector<Retirement> list_shard_deletions(ObjectStore& store,
+                                             std::map<std::string, Retirement> deferred_deletions = {});
+
+// Keeps the order of `shards`. A shard without put_time is not known to precede put_before, or another such
+// shard.
+std::vector<ShardEntry> select_expired_shards(std::vector<ShardEntry> shards, const ShardRetentionRule& rule);
+
+}  // namespace obt

@@ -1,0 +1,30 @@
+// Looks up, lists and commits the names of shards. Functions block and throw Error. What they return is
+// durable.
+#pragma once
+
+#include "archive/shards/shard_index.h"
+#include "archive/shards/shard_write_guard.h"
+
+namespace obt {
+
+std::optional<ShardEntry> find_shard_entry(ObjectStore& store, const std::string& object);
+// For a damaged record it returns the put's intent, or else an entry with `time` and without content.
+std::optional<ShardEntry> find_entry_for_deletion(ObjectStore& store, const std::string& object,
+                                                  WallTime time);
+bool has_shard_name(ObjectStore& store, const std::string& object);  // Also if its record is damaged.
+// Returns nullopt unless a current or replaced record of `object` contains the payload of `content`.
+std::optional<Bytes> find_inline_payload(ObjectStore& store, const std::string& object,
+                                         const Content& content);
+// Sorted by name, with numbers compared by value. It reads every name unless is_shard_index_complete().
+std::vector<ShardEntry> list_shards(ObjectStore& store, std::string_view prefix,
+                                    const GatewayNames& gateways = {});
+
+// Makes `entry` the name's newest version, and returns the entry that it has replaced. Throws kUnavailable if
+// the collector may delete the payload, or has aborted the put. `guard` is that of the payload's upload.
+std::optional<ShardEntry> commit_shard_version(ObjectStore& store, ShardEntry entry, Bytes inline_payload,
+                                               const ShardWriteGuard* guard = nullptr);
+// The same for an entry that has its version, as in a copy from another store. A failed call may be repeated.
+void write_shard_version(ObjectStore& store, const ShardEntry& entry, Bytes inline_payload,
+                         const ShardWriteGuard* guard = nullptr);
+
+}  // namespace obt

@@ -1,0 +1,241 @@
+#include "archive/shards/shard_payload.h"
+
+#include <spdlog/spdlog.h>
+
+#include "archive/shards/shard_locations.h"
+#include "archive/shards/shard_names.h"
+#include "format/content/payload/payload_decoder.h"
+#include "format/content/zstd_stream.h"
+#include "format/manifest/hash_chain.h"
+
+namespace obt {
+namespace {
+
+// A shard's size is unknown in advance. With this growth, kMaximumPartCount parts exceed
+// kMaximumPayloadBytes.
+constexpr std::size_t kPartsPerDoubling = 1000;
+
+// Writes a byte stream of unknown size to an object with a unique key.
+class SequentialUpload {
+ public:
+  SequentialUpload(ObjectStore& store, std::string_view name)
+      : store_(store),
+        staging_name_(store.create_staging_name()),
+        key_(fmt::format("{}/{}/{}", kShardDataKey, staging_name_, name)),
+        writer_(store.begin_object(staging_name_, {key_})),
+        assembler_(kMinimumPartBytes, std::bind_front(&SequentialUpload::write_part, this)) {}
+
+  ~SequentialUpload() {
+    try {
+      store_.discard_staging(staging_name_);
+    } catch (const Error& error) {
+      spdlog::warn("cannot discard staging {}: {}", staging_name_, error.what());
+    }
+  }
+
+  void append_bytes(ByteView bytes) { assembler_.append_bytes(bytes); }
+
+  const std::string& get_key() const { return key_; }
+
+  void expose_object() {
+    assembler_.flush_chunk();
+    const StagedObject object = writer_->finish_object();
+    if (!store_.expose_object(object, StagingOrigin::kThisProcess)) {
+      throw Error(ErrorCode::kUnavailable, "staging {} was removed or modified during the upload",
+                  staging_name_);
+    }
+  }
+
+ private:
+  void write_part(std::uint64_t offset, ByteView part) {
+    writer_->write_part(part_count_++, offset, part);
+    assembler_.set_chunk_bytes(kMinimumPartBytes << (part_count_ / kPartsPerDoubling));
+  }
+
+  ObjectStore& store_;
+  std::string staging_name_;
+  std::string key_;
+  std::unique_ptr<ObjectWriter> writer_;
+  ChunkAssembler assembler_;
+  std::size_t part_count_ = 0;
+};
+
+// Stores one payload with its hash chain. Destroying it discards what is incomplete.
+class PayloadUpload {
+ public:
+  explicit PayloadUpload(ObjectStore& store) : store_(store) {}
+
+  EncodedShard encode_and_store(const ShardEncoder& encoder, Content& content, ShardWriteGuard& guard) {
+    const PayloadSink sink{std::bind_front(&PayloadUpload::append_payload, this),
+                           [this] { return chain_builder_.get_hasher(); }};
+    EncodedShard encoded = encoder(sink);
+    describe_shard_payload(content, encoded, chain_builder_.get_size(), chain_builder_.get_digest());
+    guard.protect_keys({payload_.get_key(), chain_.get_key(), format_location_key(content.payload_sha256),
+                        format_checkpoint_key(content.sha256), format_recompressed_key(content.sha256)});
+    store_.run_jobs(std::to_array<BlockingJob>(
+        {[this] { payload_.expose_object(); }, [this] { chain_.expose_object(); }}));
+    // Readers prefer the new copy to an equal one, so putting a shard again repairs it.
+    const LocationRecord location{payload_.get_key(), chain_.get_key()};
+    if (guard.needs_legacy_keys()) {
+      store_.replace_record(format_location_key(content.payload_sha256), encode_record(location));
+    } else if (create_location(store_, content.payload_sha256, location)) {
+      guard.request_later_collection();
+    }
+    return encoded;
+  }
+
+ private:
+  void append_payload(ByteView bytes) {
+    payload_.append_bytes(bytes);
+    chain_builder_.append_bytes(bytes);
+    for (const ChainState& state : chain_builder_.take_begin_states()) chain_.append_bytes(state);
+  }
+
+  ObjectStore& store_;
+  SequentialUpload payload_{store_, "payload"};
+  SequentialUpload chain_{store_, "chain"};
+  HashChainBuilder chain_builder_{kMinimumSegmentBytes};
+};
+
+void read_any_location(ObjectStore& store, const Content& content, const std::string& object,
+                       const CopyReader& read_copy) {
+  if (std::optional<Bytes> payload = find_inline_payload(store, object, content))
+    return read_copy(format_name_key(object), {.inline_payload = *std::move(payload)});
+  read_any_copy(store, content.payload_sha256, read_copy);
+}
+
+void read_located_range(ObjectStore& store, const LocationRecord& location, std::uint64_t offset,
+                        MutableByteView bytes) {
+  if (!location.is_inline()) return store.read_range(location.payload_key, offset, bytes);
+  if (offset + bytes.size() > location.inline_payload.size())
+    throw Error(ErrorCode::kMalformedData, "the inline payload ends before offset {}", offset + bytes.size());
+  std::ranges::copy(ByteView(location.inline_payload).subspan(offset, bytes.size()), bytes.begin());
+}
+
+ChainState read_chain_state(ObjectStore& store, const LocationRecord& location, std::uint64_t boundary) {
+  if (location.is_inline()) {
+    Bytes prefix(boundary);
+    read_located_range(store, location, /*offset=*/0, prefix);
+    Sha256Hasher hasher;
+    hasher.append_bytes(prefix);
+    return hasher.get_state();
+  }
+  ChainState state;
+  store.read_range(location.chain_key, boundary / kMinimumSegmentBytes * state.size(), state);
+  return state;
+}
+
+Fragment read_located_fragment(ObjectStore& store, const LocationRecord& location, const Content& content,
+                               const PayloadDescriptor& descriptor, Range range, const std::string& object) {
+  const auto read_state = [&](std::uint64_t boundary) {
+    if (boundary == 0) return kInitialChainState;
+    return boundary < content.payload_bytes ? read_chain_state(store, location, boundary)
+                                            : content.payload_sha256;
+  };
+  Fragment fragment{descriptor, range.begin, Buffer::allocate(range.size())};
+  store.run_jobs(std::to_array<BlockingJob>({
+      [&] { read_located_range(store, location, range.begin, fragment.data.get_view()); },
+      [&] { fragment.begin_state = read_state(range.begin); },
+      [&] { fragment.end_state = read_state(range.end); },
+  }));
+  if (!verify_fragment(fragment)) {
+    throw Error(ErrorCode::kMalformedData, "{} is corrupt between offsets {} and {}; put the shard again",
+                location.is_inline() ? object : store.format_location(location.payload_key), range.begin,
+                range.end);
+  }
+  return fragment;
+}
+
+// Reads one copy, and continues in another if the collector removes that. Thread-safe.
+class PayloadReader {
+ public:
+  PayloadReader(ObjectStore& store, Content content, const std::string& object)
+      : store_(store), content_(std::move(content)) {
+    read_any_location(
+        store_, content_, object,
+        [&](const std::string& /*key*/, const LocationRecord& location) { set_location(location); });
+  }
+
+  void read_range(std::uint64_t offset, MutableByteView bytes) {
+    try {
+      return read_located_range(store_, *get_location(), offset, bytes);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound) throw;
+    }
+    read_any_copy(store_, content_.payload_sha256,
+                  [&](const std::string& /*key*/, const LocationRecord& location) {
+                    read_located_range(store_, location, offset, bytes);
+                    set_location(location);
+                  });
+  }
+
+ private:
+  std::shared_ptr<const LocationRecord> get_location() {
+    const std::scoped_lock lock(mutex_);
+    return location_;
+  }
+
+  void set_location(const LocationRecord& location) {
+    const std::scoped_lock lock(mutex_);
+    location_ = std::make_shared<LocationRecord>(location);
+  }
+
+  ObjectStore& store_;
+  const Content content_;
+  std::mutex mutex_;
+  std::shared_ptr<const LocationRecord> location_;
+};
+
+}  // namespace
+
+void verify_shard_payload(ObjectStore& store, const Content& content, const std::string& object) {
+  LocationRecord preferred_location;
+  read_any_location(store, content, object, [&](const std::string& /*key*/, const LocationRecord& location) {
+    preferred_location = location;
+  });
+  verify_copy(store, preferred_location, content.payload_sha256);
+}
+
+EncodedFile store_shard_payload(ObjectStore& store, const ByteSource& source, EncoderOptions options,
+                                Content& content, ShardWriteGuard& guard) {
+  return store_encoded_shard(store, create_block_encoder(std::cref(source), std::move(options)), content,
+                             guard)
+      .file;
+}
+
+EncodedShard store_encoded_shard(ObjectStore& store, const ShardEncoder& encoder, Content& content,
+                                 ShardWriteGuard& guard) {
+  return PayloadUpload(store).encode_and_store(encoder, content, guard);
+}
+
+RangeReader open_shard_payload(ObjectStore& store, const Content& content, const std::string& object) {
+  return std::bind_front(&PayloadReader::read_range, std::make_shared<PayloadReader>(store, content, object));
+}
+
+ByteSource open_shard_file(ObjectStore& store, const Content& content, const std::string& object) {
+  const RangeReader read_payload = open_shard_payload(store, content, object);
+  if (content.compression == Compression::kBlocks)
+    return create_decoding_source(content.verbatim_bytes, {content.payload_bytes, read_payload});
+  ByteSource payload = [read_payload,
+                        range = Range{0, content.payload_bytes}](MutableByteView bytes) mutable {
+    bytes = bytes.first(std::min(bytes.size(), range.size()));
+    if (!bytes.empty()) read_payload(std::exchange(range.begin, range.begin + bytes.size()), bytes);
+    return bytes.size();
+  };
+  return content.compression == Compression::kZstd ? create_decompressing_source(payload) : payload;
+}
+
+Fragment read_payload_fragment(ObjectStore& store, const Content& content,
+                               const PayloadDescriptor& descriptor, Range range, const std::string& object) {
+  if (descriptor.size_bytes != content.payload_bytes || !is_valid_fragment_range(descriptor, range)) {
+    throw Error(ErrorCode::kInvalidArgument, "range [{}, {}) is not whole segments of a payload of {} bytes",
+                range.begin, range.end, content.payload_bytes);
+  }
+  std::optional<Fragment> fragment;
+  read_any_location(store, content, object, [&](const std::string& /*key*/, const LocationRecord& location) {
+    fragment = read_located_fragment(store, location, content, descriptor, range, object);
+  });
+  return std::move(fragment).value();
+}
+
+}  // namespace obt

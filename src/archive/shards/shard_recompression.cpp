@@ -1,0 +1,152 @@
+#include "archive/shards/shard_recompression.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+
+#include "archive/shards/shard_deletion.h"
+#include "archive/shards/shard_payload.h"
+#include "archive/shards/shard_sweep.h"
+#include "format/content/containers/input_stream.h"
+
+namespace obt {
+namespace {
+
+constexpr std::uint64_t kMinimumRecompressedPayloadBytes = 4 * kKibibyte;
+constexpr std::size_t kTrialBytes = kMebibyte;
+constexpr std::uint64_t kMaximumUnsampledBytes = 4 * kTrialBytes;
+constexpr double kMaximumRecompressedFraction = 0.99;
+
+struct PayloadLimitExceeded : std::exception {};
+
+bool can_recompress(const Content& content) {
+  return content.compression != Compression::kNone && content.origin.empty() && !content.base &&
+         content.size_bytes > kMaximumSmallShardBytes &&
+         content.payload_bytes >= kMinimumRecompressedPayloadBytes;
+}
+
+std::string format_job_key(const RecompressionJob& job) {
+  return fmt::format("{}/{}-{}", kShardJobsKey, format_hex(job.sha256), job.size_bytes);
+}
+
+std::optional<RecompressionJob> parse_job_name(std::string_view name) {
+  RecompressionJob job;
+  const std::size_t digit_count = 2 * job.sha256.size();
+  if (name.find_first_not_of("0123456789abcdef") != digit_count) return std::nullopt;
+  std::ranges::copy(parse_hex(name.substr(0, digit_count)), job.sha256.begin());
+  std::from_chars(name.data() + digit_count + 1, name.data() + name.size(), job.size_bytes);
+  return format_job_key(job).ends_with(name) ? std::optional(job) : std::nullopt;
+}
+
+class Recompression {
+ public:
+  Recompression(ObjectStore& store, const Content& content, std::stop_token stop_token)
+      : store_(store), content_(content), stop_token_(std::move(stop_token)) {}
+
+  void try_codings(int thread_count) {
+    if (content_.compression != Compression::kZstd)
+      try_coding(create_stream_encoder(open_file(), thread_count));
+    if (content_.compression != Compression::kZstd || content_.size_bytes <= kMaximumUnsampledBytes ||
+        is_bzip3_useful(InputStream(open_file()).peek_bytes(kTrialBytes)))
+      try_coding(create_block_encoder(open_file(), {BlockMethod::kBzip3, thread_count}));
+    spdlog::debug("event=shard_recompressed sha256={} put_payload_bytes={} payload_bytes={}",
+                  format_hex(content_.sha256), content_.payload_bytes, smallest_payload_bytes_);
+    // The collector has deleted the shard's content meanwhile, and does not know the new payload.
+    if (!is_payload_retained(store_, content_.payload_sha256, {})) request_collection(store_, {});
+  }
+
+ private:
+  ByteSource open_file() {
+    return [this, source = open_shard_file(store_, content_)](MutableByteView bytes) {
+      if (stop_token_.stop_requested()) throw Error(ErrorCode::kUnavailable, "the node is stopping");
+      return source(bytes);
+    };
+  }
+
+  // Throws before the payload is exposed if it is too large or belongs to another file.
+  EncodedShard encode_smaller_payload(const ShardEncoder& encoder, const PayloadSink& sink) const {
+    std::uint64_t payload_bytes = 0;
+    PayloadSink limited_sink = sink;
+    limited_sink.append_bytes = [&](ByteView bytes) {
+      payload_bytes += bytes.size();
+      if (payload_bytes > kMaximumRecompressedFraction * smallest_payload_bytes_)
+        throw PayloadLimitExceeded();
+      sink.append_bytes(bytes);
+    };
+    EncodedShard encoded = encoder(limited_sink);
+    if (encoded.file.sha256 != content_.sha256)
+      throw Error(ErrorCode::kMalformedData, "the shard with sha256={} is corrupt",
+                  format_hex(content_.sha256));
+    return encoded;
+  }
+
+  void try_coding(const ShardEncoder& encoder) {
+    Content result = content_;
+    ShardWriteGuard guard(store_);
+    try {
+      store_encoded_shard(store_,
+                          std::bind_front(&Recompression::encode_smaller_payload, this, std::cref(encoder)),
+                          result, guard);
+    } catch (const PayloadLimitExceeded&) {
+      return;
+    }
+    store_.replace_record(format_recompressed_key(result.sha256), encode_record(result));
+    smallest_payload_bytes_ = result.payload_bytes;
+  }
+
+  ObjectStore& store_;
+  const Content& content_;
+  const std::stop_token stop_token_;
+  std::uint64_t smallest_payload_bytes_ = content_.payload_bytes;
+};
+
+}  // namespace
+
+// A job also runs if its result exists, so that putting a shard again repairs both of its payloads.
+void request_recompression(ObjectStore& store, const Content& content) {
+  if (can_recompress(content))
+    store.replace_record(format_job_key({content.sha256, content.size_bytes}), encode_record(content));
+}
+
+bool has_recompression_job(ObjectStore& store, const Content& content) {
+  return can_recompress(content) && store.read_record(format_job_key({content.sha256, content.size_bytes}));
+}
+
+std::set<RecompressionJob> list_recompression_jobs(ObjectStore& store) {
+  std::set<RecompressionJob> jobs;
+  for (const std::string& name : store.list_children(kShardJobsKey)) {
+    if (const std::optional<RecompressionJob> job = parse_job_name(name)) jobs.insert(*job);
+  }
+  return jobs;
+}
+
+void run_recompression_job(ObjectStore& store, const RecompressionJob& job, int thread_count,
+                           const std::stop_token& stop_token) {
+  try {
+    if (const auto content = load_record<Content>(store, format_job_key(job)))
+      Recompression(store, *content, stop_token).try_codings(thread_count);
+  } catch (const Error& error) {
+    if (!is_data_lost(error)) throw;
+    spdlog::warn("event=recompression_skipped sha256={} error=\"{}\"", format_hex(job.sha256), error.what());
+  }
+  store.remove_record(format_job_key(job));
+}
+
+Content find_recompressed_content(ObjectStore& store, const Content& content) {
+  if (!can_recompress(content)) return content;
+  auto result = load_intact_record<Content>(store, format_recompressed_key(content.sha256));
+  if (!result || result->payload_bytes >= content.payload_bytes) return content;
+  result->is_directory = content.is_directory;
+  result->can_be_base = content.can_be_base;
+  return *result;
+}
+
+// A late request can create the record again after its payload was collected.
+Content select_recompressed_content(ObjectStore& store, const Content& content) {
+  Content result = find_recompressed_content(store, content);
+  const bool is_usable =
+      result == content || is_payload_retained(store, result.payload_sha256, load_condemned_keys(store));
+  return is_usable ? result : content;
+}
+
+}  // namespace obt

@@ -1,0 +1,69 @@
+#include "archive/status/eta_corrector.h"
+
+#include "archive/status/reachability_monitor.h"
+#include "format/plan/pass.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kCorrectionPassCount = 64;
+
+}  // namespace
+
+EtaCorrector::EtaCorrector(const NodeContext& context, PeerTable& peers, std::function<void()> handle_change)
+    : context_(context), peers_(peers), handle_change_(std::move(handle_change)) {
+  peers.contact_observers.add_observer([this](NodeId, ContactState) { update_timer_.arm_after(0s); });
+  update_timer_.arm_after(kToleratedSilence);
+}
+
+void EtaCorrector::update_stations() {
+  std::set<NodeId> stations;
+  for (const NodeId station : context_.cluster.list_nodes(Role::kStation)) {
+    const Duration silence = peers_.get_silence(station);
+    if (silence >= kToleratedSilence) {
+      stations.insert(station);
+    } else if (!peers_.is_open(station)) {
+      update_timer_.arm_after(kToleratedSilence - silence);
+    }
+  }
+  if (std::exchange(unreachable_stations_, stations) != stations) handle_change_();
+}
+
+// The new ETA is the time at which the other stations have had the capacity that all had by the old one.
+void EtaCorrector::correct_status(TransferStatus& status, const NodeSummary* summary) const {
+  if (unreachable_stations_.empty() || !status.eta || !status.content ||
+      status.custody_bytes >= status.content->payload_bytes)
+    return;
+  const WallTime now = context_.get_wall_time();
+  const auto rate = status.direction == Direction::kPush ? &Contact::downlink : &Contact::uplink;
+  std::vector<Pass> passes =
+      list_upcoming_passes(*context_.plan, status.orbital_node, now, kCorrectionPassCount);
+  if (summary != nullptr) {
+    const std::vector<NodeId>& omitted_stations = status.direction == Direction::kPush
+                                                      ? summary->omitted_push_stations
+                                                      : summary->omitted_pull_stations;
+    std::erase_if(passes,
+                  [&](const Pass& pass) { return std::ranges::count(omitted_stations, pass.station) > 0; });
+  }
+  double lost_bytes = 0;
+  for (const Pass& pass : passes) {
+    if (unreachable_stations_.contains(pass.station))
+      lost_bytes += compute_pass_bytes(clip_pass(pass, now, *status.eta), rate);
+  }
+  if (lost_bytes == 0) return;
+  const WallTime reported_eta = *std::exchange(status.eta, std::nullopt);
+  for (const Pass& pass : passes) {
+    if (unreachable_stations_.contains(pass.station)) continue;
+    const double size_bytes = compute_pass_bytes(clip_pass(pass, reported_eta, pass.end), rate);
+    if (size_bytes >= lost_bytes) {
+      const WallTime start = std::max(pass.start, reported_eta);
+      status.eta = start + from_seconds(to_seconds(pass.end - start) * lost_bytes / size_bytes);
+      break;
+    }
+    lost_bytes -= size_bytes;
+  }
+  if (status.deadline && (!status.eta || status.eta > status.deadline))
+    status.deadline_status = DeadlineStatus::kInfeasible;
+}
+
+}  // namespace obt

@@ -1,0 +1,29 @@
+// On a gateway: postpones the ETAs that count on a station which is unreachable. Orbital nodes cannot know
+// that.
+#pragma once
+
+#include "archive/status/fleet_records.h"
+#include "archive/status/transfer_status.h"
+#include "custody/messaging/peer_table.h"
+
+namespace obt {
+
+class EtaCorrector {
+ public:
+  EtaCorrector(const NodeContext& context, PeerTable& peers, std::function<void()> handle_change);
+
+  // `summary` is the last one of the transfer's orbital node, or null.
+  void correct_status(TransferStatus& status, const NodeSummary* summary) const;
+  const std::set<NodeId>& get_unreachable_stations() const { return unreachable_stations_; }
+
+ private:
+  void update_stations();
+
+  const NodeContext& context_;
+  const PeerTable& peers_;
+  const std::function<void()> handle_change_;
+  std::set<NodeId> unreachable_stations_;
+  Timer update_timer_{context_.loop, [this] { update_stations(); }};
+};
+
+}  // namespace obt

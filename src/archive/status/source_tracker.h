@@ -1,0 +1,74 @@
+// What a gateway has heard from each orbital node: its statuses, and which transfers it still knows.
+#pragma once
+
+#include "archive/status/catalog.h"
+#include "archive/status/messages.h"
+#include "archive/status/pass_history.h"
+#include "archive/status/summary_table.h"
+#include "custody/ledger/claim_auditor.h"
+#include "custody/ledger/claim_tracker.h"
+#include "custody/ledger/entry_table.h"
+#include "custody/ledger/ledger_scan.h"
+
+namespace obt {
+
+inline constexpr std::size_t kAuditedIdsPerReport = 16;  // The queries use the uplink.
+
+struct SourceKnowledge {
+  std::optional<SourceStatus> source_status;
+  std::optional<WallTime> update_time;
+  BootId confirming_boot_id{};  // Of the latest process that said whether it knows the transfer.
+  MonotonicTime confirmation_time;
+  bool is_orphaned = false;  // The node does not know it.
+  bool has_missed_report = false;
+};
+
+class SourceTracker {
+ public:
+  SourceTracker(NodeContext& context, const PeerTable& peers, MessageRouter& router, Ledger& ledger,
+                ClaimTracker& claims, ClaimAuditor& auditor, const Catalog& catalog, PassHistory& passes);
+
+  const SourceKnowledge& get_knowledge(const TransferId& id) const { return knowledge_.get(id); }
+  // Whether the node's current process has said anything of the transfer.
+  bool is_confirmed(const CustodyEntry& entry) const;
+  const BootId& get_boot_id(NodeId orbital_node) const { return sources_.at(orbital_node).boot_id; }
+  bool is_in_contact(NodeId orbital_node) const { return contact_expiries_.contains(orbital_node); }
+  std::vector<NodeSummary> list_summaries() const { return summaries_.list_summaries(); }
+  const NodeSummary* find_summary(NodeId node) const { return summaries_.find_summary(node); }
+  bool has_reported_version(NodeId node) const { return summaries_.has_reported_version(node); }
+
+  ObserverList<const NodeSummary&> summary_observers;  // An orbital node has reported it.
+  ObserverList<NodeId> report_observers;               // An orbital node is in contact.
+  ObserverList<CustodyEntry&> knowledge_observers;     // Also when the contact with its node has ended.
+
+ private:
+  struct Source {
+    BootId boot_id{};
+    std::uint64_t repair_bytes = 0;
+    std::optional<TransferId> last_checked_id;
+  };
+
+  void handle_report(const MessageOrigin& origin, const NodeReport& report);
+  void record_pass(NodeId reporter, PassRecord pass);
+  void handle_signal(NodeId node, const CustodySignal& signal);
+  bool needs_confirmation(const CustodyEntry& entry) const;
+  void expire_contacts();
+  void query_unconfirmed_entries(NodeId orbital_node);
+
+  NodeContext& context_;
+  const PeerTable& peers_;
+  MessageRouter& router_;
+  Ledger& ledger_;
+  ClaimAuditor& auditor_;
+  const Catalog& catalog_;
+  PassHistory& passes_;
+  SummaryTable summaries_{context_};
+  std::map<NodeId, Source> sources_;
+  EntryTable<SourceKnowledge> knowledge_{ledger_};
+  std::map<NodeId, MonotonicTime> contact_expiries_;
+  LedgerScan expiry_scan_{context_.loop, ledger_,
+                          [this](CustodyEntry& entry) { knowledge_observers.notify_observers(entry); }};
+  Timer expiry_timer_{context_.loop, [this] { expire_contacts(); }};
+};
+
+}  // namespace obt

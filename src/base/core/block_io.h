@@ -1,0 +1,26 @@
+// Access to files in which a disk block may be unreadable. The functions block and throw Error.
+#pragma once
+
+#include "base/core/file_system.h"
+
+namespace obt {
+
+inline constexpr std::uint64_t kDiskBlockBytes = 4096;  // The unit in which a disk loses data.
+
+struct UnreadableBlocks {
+  IntervalSet ranges;  // In file offsets.
+  std::string cause;
+};
+
+// Fills `bytes`, with zeros for unreadable blocks and beyond the end of the file.
+UnreadableBlocks read_readable_blocks(File& file, std::uint64_t offset, MutableByteView bytes);
+
+// The kernel must read a block to write a part of it, so this discards such a block if it is unreadable.
+void write_over_unreadable_blocks(File& file, std::uint64_t offset, ByteView bytes);
+
+// The content of a small file that survives the loss of any one block: two checksummed copies of `bytes`.
+Bytes encode_mirrored_file(ByteView bytes);
+// Returns the first intact copy. A file that has none is returned as it is.
+Bytes read_mirrored_file(FileSystem& file_system, const Path& path);
+
+}  // namespace obt

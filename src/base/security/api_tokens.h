@@ -1,0 +1,72 @@
+// A node's named API tokens.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "base/core/file_system.h"
+#include "base/core/units.h"
+
+namespace obt {
+
+enum class TokenRole { kRead, kSubmit, kAdmin };  // Each role includes those before it.
+inline constexpr std::array<std::string_view, 3> kTokenRoleNames = {"read", "submit", "admin"};
+inline constexpr const char* kNodeTokenName = "api_token";  // Of the token in the node's key directory.
+
+constexpr std::string_view to_string(TokenRole role) {
+  return kTokenRoleNames.at(static_cast<std::size_t>(role));
+}
+
+struct ApiToken {
+  std::string name;
+  TokenRole role = TokenRole::kRead;
+  std::vector<std::string> stream_prefixes;  // Empty: every stream.
+  WallTime creation_time;
+
+  bool is_restricted() const { return !stream_prefixes.empty(); }
+  bool covers_stream(std::string_view stream) const;
+};
+
+// Stores only the hashes of the secrets. Thread-safe. A change is durable when its method returns.
+class TokenStore {
+ public:
+  TokenStore(FileSystem& file_system, Path path);  // A damaged file is logged, and grants no access.
+
+  // Returns the secret. Throws kAlreadyExists, or kUnauthorized if the creator's token has been revoked.
+  std::string create_token(const ApiToken& token, const std::string& creator_name = kNodeTokenName);
+  // For a disk that has missed changes, and perhaps revocations. Once for each restore_id, it revokes every
+  // token except those that the node's own token has created in this process, directly or through another.
+  // If that cannot be saved, it is logged, and the next process must call this again.
+  void revoke_restored_tokens(const std::string& restore_id);
+  // Call it before the first change. The file records the fingerprint of the directory in which it was
+  // written. A copy that has replaced it in that same directory is a backup, so all of its tokens are
+  // revoked. A file of 0.3.0 has no fingerprint, so `is_original_directory` decides: it is true only if the
+  // data directory is known not to be a copy.
+  void bind_to_directory(std::uint64_t directory_fingerprint, bool is_file_copied,
+                         bool is_original_directory);
+  ApiToken revoke_token(const std::string& name);  // Throws kNotFound.
+  std::vector<ApiToken> list_tokens() const;       // Sorted by name.
+  std::optional<ApiToken> find_token(std::string_view secret) const;
+  const Path& get_path() const { return path_; }
+
+ private:
+  using TokensByHash = std::map<std::string, ApiToken>;
+
+  TokensByHash copy_tokens() const;
+  void revoke_loaded_tokens(std::string_view cause);
+  void save_tokens(TokensByHash tokens);
+  void try_save_tokens();  // Logs an error.
+
+  FileSystem& file_system_;
+  const Path path_;
+  std::mutex change_mutex_;   // Orders the changes, and is held during their I/O.
+  mutable std::mutex mutex_;  // Guards tokens_.
+  TokensByHash tokens_;
+  // change_mutex_ guards these.
+  std::string restore_id_;
+  std::uint64_t directory_fingerprint_ = 0;
+  std::set<std::string> fresh_names_{kNodeTokenName};
+};
+
+}  // namespace obt

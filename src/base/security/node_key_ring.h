@@ -1,0 +1,67 @@
+// The KeyRing on libsodium: Ed25519 signatures, and pair keys from X25519 on the same key pairs.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <unordered_map>
+
+#include "base/security/key_ring.h"
+
+namespace obt {
+
+using KeySeed = std::array<std::uint8_t, 32>;
+using PublicKey = std::array<std::uint8_t, 32>;
+
+inline KeyId derive_key_id(const PublicKey& key) { return {key[0], key[1], key[2], key[3]}; }
+
+class KeyPair {
+ public:
+  explicit KeyPair(const KeySeed& seed);
+
+  const PublicKey& get_public_key() const { return public_key_; }
+  Signature sign_message(ByteView message) const;
+  std::optional<PairKey> derive_pair_key(const PublicKey& peer_key) const;  // nullopt for an invalid point.
+
+ private:
+  PublicKey public_key_{};
+  std::array<std::uint8_t, 64> secret_key_{};
+};
+
+// In both lists the active key comes first. The others exist only during a rotation.
+struct KeySet {
+  std::vector<KeyPair> own_keys;
+  std::function<std::vector<PublicKey>(NodeId)> list_public_keys;
+  std::function<std::vector<PublicKey>(NodeId)> list_retired_keys;
+  KeyId public_keys_id{};
+};
+
+class NodeKeyRing final : public KeyRing {
+ public:
+  explicit NodeKeyRing(KeySet keys) { replace_keys(std::move(keys)); }
+
+  void replace_keys(KeySet keys);  // Safe while other threads use the ring.
+
+  std::vector<PairKey> get_pair_keys(NodeId peer) const override;
+  std::uint64_t get_generation() const override { return generation_; }
+  KeyId get_key_id() const override;
+  std::vector<KeyId> list_accepted_key_ids() const override;
+  KeyId get_public_keys_id() const override;
+  std::vector<PublicKey> list_public_keys(NodeId node) const;
+  std::vector<PublicKey> list_retired_keys(NodeId node) const;
+  Signature sign_message(ByteView message) const override;
+  bool verify_signature(NodeId signer, ByteView message, const Signature& signature) const override;
+  bool verify_retired_signature(NodeId signer, ByteView message, const Signature& signature) const override;
+
+ private:
+  mutable std::mutex mutex_;
+  KeySet keys_;
+  mutable std::unordered_map<NodeId, std::vector<PairKey>> pair_key_cache_;
+  std::atomic<std::uint64_t> generation_ = 0;
+};
+
+// For simulations and tests. Key sets with equal seeds trust each other, for every node id.
+// rotation_step is 1 after staging a second key, 2 after activating it, and 3 after retiring the first.
+KeySet create_seeded_key_set(NodeId self, std::uint64_t seed = 0, int rotation_step = 0);
+
+}  // namespace obt

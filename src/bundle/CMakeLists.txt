@@ -1,1 +1,0 @@
-add_layer(bundle LAYERS manifest PACKAGES libcbor)

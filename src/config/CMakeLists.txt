@@ -1,5 +1,0 @@
-add_layer(config LAYERS wire PACKAGES tomlplusplus LIBRARIES csv)
-# After a failed parse, date::from_stream converts uninitialized seconds and negates minutes::min(), and then
-# discards both.
-set_source_files_properties(text_values.cpp PROPERTIES
-                            COMPILE_OPTIONS "-fwrapv;-ftrivial-auto-var-init=zero;$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>")

@@ -1,1 +1,0 @@
-add_layer(core PACKAGES fmt spdlog libisal LIBRARIES Threads::Threads)

@@ -1,0 +1,29 @@
+// What is known to prevent contacts, besides silence.
+#pragma once
+
+#include "base/core/observer_list.h"
+#include "transport/link/peer_mismatch.h"
+
+namespace obt {
+
+class LinkObstacles {
+ public:
+  void set_inhibited(bool is_inhibited) {
+    if (std::exchange(is_inhibited_, is_inhibited) != is_inhibited) change_observers.notify_observers();
+  }
+  void set_mismatch(NodeId peer, const std::optional<PeerMismatch>& mismatch) {
+    mismatches_.erase(peer);
+    if (mismatch) mismatches_.emplace(peer, *mismatch);
+    change_observers.notify_observers();
+  }
+  bool is_inhibited() const { return is_inhibited_; }
+  const std::map<NodeId, PeerMismatch>& get_mismatches() const { return mismatches_; }
+
+  ObserverList<> change_observers;
+
+ private:
+  bool is_inhibited_ = false;
+  std::map<NodeId, PeerMismatch> mismatches_;
+};
+
+}  // namespace obt

@@ -1,0 +1,132 @@
+#include "custody/messaging/peer_table.h"
+
+#include "base/config/removed_node.h"
+
+namespace obt {
+namespace {
+
+void set_membership(std::set<NodeId>& nodes, NodeId node, bool is_member) {
+  if (is_member) {
+    nodes.insert(node);
+  } else {
+    nodes.erase(node);
+  }
+}
+
+}  // namespace
+
+void PeerTable::set_contact_state(NodeId peer, ContactState state) {
+  const bool opens = state == ContactState::kOpen;
+  const bool has_changed = opens != is_open(peer);
+  if (has_changed) change_times_[peer] = context_.loop.get_time();
+  set_membership(open_peers_, peer, opens);
+  set_membership(open_gateways_, peer, opens && context_.is_gateway(peer));
+  set_membership(blind_peers_, peer, state == ContactState::kBlind);
+  statuses_.erase(peer);
+  contact_observers.notify_observers(peer, state);
+  if (has_changed && context_.is_gateway(peer)) ownership_observers.notify_observers();
+}
+
+void PeerTable::set_status(NodeId peer, const PeerStatus& status) {
+  statuses_[peer] = status;
+  if (context_.is_gateway(peer) && status.cannot_publish == can_publish(peer)) {
+    set_membership(impaired_gateways_, peer, status.cannot_publish);
+    ownership_observers.notify_observers();
+  }
+  set_disk_failed(peer, status.has_failed_disk);
+  status_observers.notify_observers(peer, status);
+}
+
+void PeerTable::set_disk_failed(NodeId node, bool has_failed) {
+  if (has_failed == has_failed_disk(node)) return;
+  if (has_failed) {
+    disk_failure_times_[node] = context_.get_time();
+  } else {
+    disk_failure_times_.erase(node);
+  }
+  if (context_.is_gateway(node)) ownership_observers.notify_observers();
+  disk_failure_observers.notify_observers(node);
+}
+
+void PeerTable::set_publishing(bool is_publishing) {
+  OBT_CHECK(context_.is_gateway(context_.self));
+  if (is_publishing == can_publish(context_.self)) return;
+  set_membership(impaired_gateways_, context_.self, !is_publishing);
+  publishing_observers.notify_observers();
+  ownership_observers.notify_observers();
+}
+
+Duration PeerTable::get_state_age(NodeId peer) const {
+  const auto change = change_times_.find(peer);
+  return context_.loop.get_time() - (change == change_times_.end() ? start_time_ : change->second);
+}
+
+std::vector<NodeId> PeerTable::list_other_ground_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const NodeConfig& node : context_.cluster.nodes) {
+    if (node.role != Role::kOrbital && node.id != context_.self) nodes.push_back(node.id);
+  }
+  return nodes;
+}
+
+Duration PeerTable::get_observed_silence(NodeId peer) const {
+  Duration connected_time{};
+  for (const NodeId open_peer : open_peers_)
+    connected_time = std::max(connected_time, get_state_age(open_peer));
+  const Duration failure_age =
+      has_failed_disk(peer) ? context_.get_time() - disk_failure_times_.at(peer) : Duration();
+  return std::min(std::max(get_silence(peer), failure_age), connected_time);
+}
+
+const PeerStatus* PeerTable::find_status(NodeId peer) const {
+  const auto status = statuses_.find(peer);
+  return status == statuses_.end() ? nullptr : &status->second;
+}
+
+const std::vector<NodeId>& PeerTable::get_gateway_ranking(NodeId orbital_node) const {
+  const ClusterConfig& cluster = context_.cluster;
+  if (std::exchange(ranked_node_count_, cluster.nodes.size()) != cluster.nodes.size()) {
+    // Ground nodes may remember different removed nodes, but must agree on the rankings.
+    std::vector<NodeId> orbital_nodes = cluster.list_nodes(Role::kOrbital);
+    std::erase_if(orbital_nodes, [&](NodeId node) { return is_removed_node(cluster.get_node(node)); });
+    std::map<NodeId, std::uint32_t> traffic_weights;
+    for (const NodeId node : orbital_nodes) traffic_weights[node] = cluster.get_node(node).traffic_weight;
+    gateway_rankings_ =
+        rank_gateways(orbital_nodes, cluster.list_nodes(Role::kArchive), std::move(traffic_weights));
+    gateway_rankings_[kNoNode] = cluster.list_nodes(Role::kArchive);  // For every other id.
+  }
+  const auto ranking = gateway_rankings_.find(orbital_node);
+  return ranking != gateway_rankings_.end() ? ranking->second : gateway_rankings_.at(kNoNode);
+}
+
+void PeerTable::update_gateway_rankings() {
+  if (gateway_rankings_.empty()) return;
+  const auto previous_rankings = gateway_rankings_;
+  ranked_node_count_ = 0;
+  get_gateway_ranking(kNoNode);
+  if (gateway_rankings_ != previous_rankings) ownership_observers.notify_observers();
+}
+
+NodeId PeerTable::select_gateway(NodeId orbital_node) const {
+  if (context_.is_orbital(context_.self)) {
+    const PeerStatus* status = find_status(select_relay_station());
+    return status != nullptr && context_.is_gateway(status->gateway) ? status->gateway : kNoNode;
+  }
+  NodeId last_choice = kNoNode;
+  for (const NodeId gateway : get_gateway_ranking(orbital_node)) {
+    if (gateway != context_.self && !open_gateways_.contains(gateway)) continue;
+    if (can_publish(gateway)) return gateway;
+    if (last_choice == kNoNode || (has_failed_disk(last_choice) && !has_failed_disk(gateway)))
+      last_choice = gateway;
+  }
+  return last_choice;
+}
+
+NodeId PeerTable::select_relay_station() const {
+  for (const auto& [station, status] : statuses_) {
+    if (status.gateway != kNoNode) return station;
+  }
+  return open_peers_.empty() ? kNoNode : *open_peers_.begin();
+}
+
+}  // namespace obt

@@ -1,0 +1,267 @@
+#include "format/content/tar_unpacker.h"
+
+#include <archive.h>
+#include <archive_entry.h>
+
+#include <climits>
+#include <utility>
+
+#include "base/core/error.h"
+
+namespace obt {
+namespace {
+
+constexpr std::uint64_t kJobBytes = 16 * kMebibyte;
+constexpr std::size_t kMaximumExtentsPerJob = 32;
+// A Path stores each of its components separately, in about 50 bytes.
+constexpr std::size_t kMaximumSyncedComponentCount = 262'144;
+
+Error make_entry_error(std::string_view name, std::string_view cause) {
+  return Error(ErrorCode::kInvalidArgument, "tar entry \"{}\" {}", escape_text(name), cause);
+}
+
+// Drops "." and empty components, so the root becomes the empty path.
+std::string parse_entry_path(std::string_view name) {
+  if (name.starts_with('/')) throw make_entry_error(name, "has an absolute path");
+  std::string path;
+  for (const Path& component : Path(name)) {
+    if (component == "..") throw make_entry_error(name, "has a '..' component");
+    if (component.native().size() > NAME_MAX)
+      throw make_entry_error(name, "has a component that is too long");
+    if (!component.empty() && component != ".")
+      path.append(path.empty() ? "" : "/").append(component.native());
+  }
+  if (path.size() > kMaximumTarPathBytes) throw make_entry_error(name, "has a path that is too long");
+  return path;
+}
+
+// A range of one file's content.
+struct Extent {
+  std::string path;
+  Range file_range;
+  std::uint64_t tar_offset = 0;               // Of the file's first byte.
+  WriteChecksums::Write* checksum = nullptr;  // Receives the CRC, unless it is null.
+};
+
+void copy_extents(FileSystem& file_system, const Path& tar_path, const std::vector<Extent>& extents) {
+  for (const auto& [path, range, tar_offset, checksum] : extents) {
+    BulkWriter writer(file_system, path);
+    const Buffer buffer = allocate_file_buffer(range.begin, std::min(kBulkChunkBytes, range.size()));
+    for (std::uint64_t offset = range.begin; offset < range.end; offset += buffer.size()) {
+      const MutableByteView chunk = buffer.get_view().first(std::min(buffer.size(), range.end - offset));
+      if (read_uncached(file_system, tar_path, tar_offset + offset, chunk) < chunk.size())
+        throw Error(ErrorCode::kIo, "{} was truncated while it was unpacked", tar_path.string());
+      if (checksum != nullptr) checksum->crc = compute_crc32c(chunk, checksum->crc);
+      writer.write_at(offset, chunk);
+    }
+    writer.sync_data();
+  }
+}
+
+class HeaderReader {
+ public:
+  HeaderReader(FileSystem& file_system, const Path& tar_path)
+      : input_(file_system.open_file(tar_path, OpenMode::kRead, CacheMode::kBuffered)),
+        input_size_(input_->get_size()) {}
+
+  TarMembers read_members() {
+    archive_read_support_format_tar(reader_.get());
+    check_result(archive_read_open2(reader_.get(), this, nullptr, read_input, skip_input, nullptr));
+    archive_entry* entry = nullptr;
+    while (check_result(archive_read_next_header(reader_.get(), &entry)) != ARCHIVE_EOF) add_entry(entry);
+    return std::move(members_);
+  }
+
+ private:
+  // An exception must not unwind through libarchive, so check_result() rethrows it.
+  static la_ssize_t read_input(archive* /*reader*/, void* context, const void** data) {
+    auto& self = *static_cast<HeaderReader*>(context);
+    try {
+      const std::size_t size = self.input_->read_at(self.input_offset_, self.input_buffer_);
+      self.input_offset_ += size;
+      *data = self.input_buffer_.data();
+      return size;
+    } catch (const Error&) {
+      self.input_error_ = std::current_exception();
+      return ARCHIVE_FATAL;
+    }
+  }
+
+  static la_int64_t skip_input(archive* /*reader*/, void* context, la_int64_t size) {
+    static_cast<HeaderReader*>(context)->input_offset_ += size;
+    return size;
+  }
+
+  // ARCHIVE_WARN reports a name that the locale cannot represent. Such a name is used byte for byte.
+  int check_result(int result) const {
+    if (input_error_) std::rethrow_exception(input_error_);
+    if (result >= ARCHIVE_OK || result == ARCHIVE_WARN) return result;
+    const char* cause = archive_error_string(reader_.get());
+    throw Error(ErrorCode::kInvalidArgument, "invalid tar archive: {}", cause ? cause : "truncated input");
+  }
+
+  void add_entry(archive_entry* entry) {
+    const std::string name = archive_entry_pathname(entry) ? archive_entry_pathname(entry) : "";
+    const std::string path = parse_entry_path(name);
+    ++header_count_;
+    if (archive_entry_filetype(entry) == AE_IFDIR) return add_directories(path);
+    if (archive_entry_filetype(entry) != AE_IFREG || archive_entry_hardlink(entry)) {
+      throw make_entry_error(name, "is neither a regular file nor a directory");
+    }
+    if (archive_entry_sparse_count(entry) > 0) throw make_entry_error(name, "is a sparse file");
+    const TarMember member{.is_executable = (archive_entry_perm(entry) & S_IXUSR) != 0,
+                           .offset = static_cast<std::uint64_t>(archive_filter_bytes(reader_.get(), 0)),
+                           .size_bytes = static_cast<std::uint64_t>(archive_entry_size(entry))};
+    if (member.size_bytes > input_size_ - member.offset)
+      throw make_entry_error(name, "extends beyond the archive");
+    add_directories(get_parent_name(path));
+    if (path.empty() || !members_.emplace(path, member).second)
+      throw make_entry_error(name, "is a duplicate");
+  }
+
+  static std::string get_parent_name(const std::string& path) {
+    const std::size_t separator = path.rfind('/');
+    return separator == std::string::npos ? "" : path.substr(0, separator);
+  }
+
+  void add_directories(std::string path) {
+    for (; !path.empty(); path = get_parent_name(path)) {
+      const auto [member, is_new] = members_.emplace(path, TarMember{.is_directory = true});
+      if (!member->second.is_directory) throw make_entry_error(path, "is both a file and a directory");
+      if (!is_new) break;
+    }
+    if (members_.size() > kImpliedDirectoryAllowance + header_count_ * (1 + kImpliedDirectoriesPerHeader)) {
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          "the first {} entries of the tar archive imply {} directories that have no entry; the limit "
+          "is {}, plus {} for each entry",
+          header_count_, members_.size() - header_count_, kImpliedDirectoryAllowance,
+          kImpliedDirectoriesPerHeader);
+    }
+  }
+
+  std::unique_ptr<File> input_;
+  std::uint64_t input_size_;
+  std::uint64_t input_offset_ = 0;
+  std::array<std::uint8_t, kDirectIoAlignment> input_buffer_{};
+  std::exception_ptr input_error_;
+  TarMembers members_;
+  std::size_t header_count_ = 0;
+  std::unique_ptr<archive, decltype(&archive_read_free)> reader_{archive_read_new(), archive_read_free};
+};
+
+using ExtractedMembers = std::map<std::uint64_t, ExtractedMember>;
+
+void check_extracted_members(const TarMembers& members, const ExtractedMembers& extracted_members) {
+  const auto is_extracted = [&](const TarMembers::value_type& item) {
+    const auto extracted = extracted_members.find(item.second.offset);
+    return extracted != extracted_members.end() && extracted->second.size_bytes == item.second.size_bytes &&
+           !item.second.is_executable;
+  };
+  if (std::ranges::count_if(members, is_extracted) != std::ssize(extracted_members))
+    throw Error(ErrorCode::kInvalidArgument, "an extracted member is no plain file of the tar archive");
+}
+
+// Creates every member, and writes the small files. Returns the extents that remain to be copied, with
+// relative paths. A parent sorts before its children.
+std::vector<Extent> create_tree(FileSystem& file_system, const Path& tar_path, const Path& destination,
+                                ExtractedMembers& extracted_members, UnpackedTree& tree) {
+  const auto input = file_system.open_file(tar_path, OpenMode::kRead, CacheMode::kBuffered);
+  std::vector<Extent> extents;
+  std::vector<TarEntry> written_entries;
+  file_system.create_directory(destination);
+  for (const auto& [name, member] : tree.members) {
+    const Path path = destination / name;
+    // A file system that ignores case has more duplicates than the archive.
+    if (file_system.get_status(path)) throw make_entry_error(name, "is a duplicate");
+    if (member.is_directory) {
+      file_system.create_directory(path);
+      written_entries.push_back({.path = name, .is_directory = true});
+      continue;
+    }
+    if (const auto extracted = extracted_members.find(member.offset); extracted != extracted_members.end()) {
+      file_system.rename_path(extracted->second.path, path, RenameMode::kNoReplace);
+      extracted->second.path = path;
+      for (const Range range : extracted->second.missing_ranges)
+        extents.push_back({name, range, member.offset});
+      continue;
+    }
+    const auto file = file_system.open_file(
+        path, member.is_executable ? OpenMode::kCreateExecutable : OpenMode::kCreateExclusive,
+        CacheMode::kBuffered);
+    if (member.size_bytes >= kMinimumDirectFileBytes) {
+      extents.push_back({name, {0, member.size_bytes}, member.offset});
+      continue;
+    }
+    Bytes content(member.size_bytes);
+    if (input->read_at(member.offset, content) < content.size())
+      throw Error(ErrorCode::kIo, "the tar archive was truncated while {} was unpacked", name);
+    file->write_at(0, content);
+    if (!content.empty()) tree.checksums[name].writes[0] = {content.size(), compute_crc32c(content)};
+    written_entries.push_back({name});
+  }
+  sync_tree(file_system, destination, written_entries);
+  return extents;
+}
+
+}  // namespace
+
+TarMembers list_tar_members(FileSystem& file_system, const Path& tar_path) {
+  return HeaderReader(file_system, tar_path).read_members();
+}
+
+bool has_equal_members(const TarMembers& members, std::span<const TarEntry> entries) {
+  return members.size() == entries.size() && std::ranges::all_of(entries, [&](const TarEntry& entry) {
+           const auto member = members.find(entry.path);
+           return member != members.end() && member->second.is_directory == entry.is_directory &&
+                  member->second.size_bytes == entry.size_bytes &&
+                  member->second.is_executable == entry.is_executable;
+         });
+}
+
+void sync_tree(FileSystem& file_system, const Path& root, std::span<const TarEntry> entries) {
+  std::vector<Path> files;
+  std::vector directories{root};
+  std::size_t component_count = 0;
+  for (const TarEntry& entry : entries) {
+    const Path& path = (entry.is_directory ? directories : files).emplace_back(root / entry.path);
+    component_count += std::distance(path.begin(), path.end());
+    if (component_count < kMaximumSyncedComponentCount) continue;
+    file_system.sync_paths(std::exchange(files, {}), std::exchange(directories, {}));
+    component_count = 0;
+  }
+  file_system.sync_paths(files, directories);
+}
+
+std::vector<BlockingJob> begin_unpacking(FileSystem& file_system, const Path& tar_path,
+                                         const Path& destination, ExtractedMembers* extracted_members,
+                                         UnpackedTree* tree) {
+  ExtractedMembers no_members;
+  if (extracted_members == nullptr) extracted_members = &no_members;
+  UnpackedTree unused_tree;
+  UnpackedTree& result = tree != nullptr ? *tree : unused_tree;
+  result = {list_tar_members(file_system, tar_path)};
+  check_extracted_members(result.members, *extracted_members);
+  std::vector<BlockingJob> jobs;
+  std::vector<Extent> extents;
+  std::uint64_t job_bytes = 0;
+  const auto add_job = [&] {
+    jobs.emplace_back(
+        std::bind_front(copy_extents, std::ref(file_system), tar_path, std::exchange(extents, {})));
+    job_bytes = 0;
+  };
+  for (const Extent& file : create_tree(file_system, tar_path, destination, *extracted_members, result)) {
+    for (std::uint64_t offset = file.file_range.begin; offset < file.file_range.end; offset += kJobBytes) {
+      const Range range{offset, std::min(offset + kJobBytes, file.file_range.end)};
+      WriteChecksums::Write& checksum = result.checksums[file.path].writes[offset] = {range.size()};
+      extents.push_back(
+          {destination / file.path, range, file.tar_offset, tree != nullptr ? &checksum : nullptr});
+      job_bytes += range.size();
+      if (job_bytes >= kJobBytes || extents.size() == kMaximumExtentsPerJob) add_job();
+    }
+  }
+  if (!extents.empty()) add_job();
+  return jobs;
+}
+
+}  // namespace obt

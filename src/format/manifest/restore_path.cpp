@@ -1,0 +1,29 @@
+#include "format/manifest/restore_path.h"
+
+#include <charconv>
+#include <filesystem>
+#include <vector>
+
+namespace obt {
+
+std::optional<RestorePath> parse_restore_path(const std::string& object) {
+  if (!object.starts_with(kRestorePrefix)) return std::nullopt;
+  const std::filesystem::path path(object.substr(kRestorePrefix.size()));
+  std::vector<std::string> components(path.begin(), path.end());
+  if (components.size() == 3) components.emplace_back();
+  if (components.size() != 4) return std::nullopt;
+  RestorePath result{.node_name = components[0], .stream = components[1], .file_name = components[3]};
+  const std::string_view text = components[2];
+  if (text != "latest" &&
+      std::from_chars(text.begin(), text.end(), result.sequence.emplace()).ptr != text.end())
+    return std::nullopt;
+  return result;
+}
+
+std::string explain_unknown_push(const std::string& object) {
+  return '"' + object +
+         "\" names no push; a restore is objects/NODE/STREAM/SEQUENCE or objects/NODE/STREAM/latest, and "
+         "`obt ls` on an archive node lists the files";
+}
+
+}  // namespace obt

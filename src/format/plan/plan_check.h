@@ -1,0 +1,12 @@
+// Finds what is suspicious in a plan that reads without errors.
+#pragma once
+
+#include "format/plan/plan_file.h"
+
+namespace obt {
+
+// `nodes` are those of the cluster file, if there is one.
+std::vector<std::string> list_plan_warnings(std::vector<PlanRow> rows, std::span<const NodeConfig> nodes,
+                                            WallTime now);
+
+}  // namespace obt

@@ -1,0 +1,142 @@
+#include "format/plan/plan_file.h"
+
+#include <fmt/format.h>
+
+#include <unordered_map>
+
+#include "base/config/csv_table.h"
+#include "base/config/removed_node.h"
+#include "base/config/text_values.h"
+
+namespace obt {
+namespace {
+
+const std::vector<std::string_view> kColumns = {"node", "station",       "start",
+                                                "end",  "downlink_mbps", "uplink_mbps"};
+
+PlanRow parse_plan_row(const CsvRow& fields) {
+  PlanRow row{.node = std::string(fields.get_required_text("node")),
+              .station = std::string(fields.get_required_text("station")),
+              .start = fields.parse_field("start", parse_time),
+              .end = fields.parse_field("end", parse_time),
+              .downlink = fields.get_mbps("downlink_mbps"),
+              .uplink = fields.get_mbps("uplink_mbps"),
+              .line_number = fields.get_line_number()};
+  if (row.end <= row.start) throw make_interval_error(fields.get_text("start"), fields.get_text("end"));
+  if (fields.has_column("contact_id"))
+    row.offer = {std::string(fields.get_text("contact_id")),
+                 fields.has_value("booked") && fields.get_boolean("booked")};
+  return row;
+}
+
+// If first_unknown_name is not null, a row with a name that `cluster` lacks is skipped.
+ContactPlan read_contacts(const TextSource& source, const ClusterConfig& cluster, NodeId local_node,
+                          std::string* first_unknown_name) {
+  std::unordered_map<std::string, const NodeConfig*> nodes_by_name;
+  for (const NodeConfig& node : cluster.nodes) nodes_by_name.emplace(to_lower_case(node.name), &node);
+  const auto resolve_node = [&](const CsvRow& fields, std::string_view column, Role expected_role) {
+    return fields.parse_field(column, [&](std::string_view name) -> NodeId {
+      const auto entry = nodes_by_name.find(to_lower_case(name));
+      if (entry == nodes_by_name.end() && first_unknown_name != nullptr && !name.empty()) {
+        if (first_unknown_name->empty()) *first_unknown_name = name;
+        return kNoNode;
+      }
+      const NodeConfig& node = entry != nodes_by_name.end() ? *entry->second : cluster.get_node(name);
+      if (node.role == expected_role) return node.id;
+      throw Error(ErrorCode::kInvalidArgument, "'{}' has the role {}, expected {}", name,
+                  to_string(node.role), to_string(expected_role));
+    });
+  };
+  const bool is_orbital = local_node != kNoNode && cluster.get_node(local_node).role == Role::kOrbital;
+  std::vector<Contact> contacts;
+  read_csv_table(source, kColumns, [&](const CsvRow& fields) {
+    const NodeId node = resolve_node(fields, "node", Role::kOrbital);
+    if (is_orbital && node != local_node) return;
+    const NodeId station = resolve_node(fields, "station", Role::kStation);
+    if (node == kNoNode || station == kNoNode) return;
+    const PlanRow row = parse_plan_row(fields);
+    if (row.offer && fields.has_value("booked") && !row.offer->is_booked)
+      throw Error(ErrorCode::kInvalidArgument,
+                  "the contact is offered but not booked; `obt plan schedule` chooses among offers");
+    contacts.push_back({node, station, row.start, row.end, row.downlink, row.uplink});
+  });
+  return {0, std::move(contacts)};
+}
+
+}  // namespace
+
+Error make_interval_error(std::string_view start_text, std::string_view end_text) {
+  return {ErrorCode::kInvalidArgument, "end {} is not after start {}", end_text, start_text};
+}
+
+void visit_plan_rows(const TextSource& source, const std::function<void(PlanRow)>& handle_row) {
+  read_csv_table(source, kColumns, [&](const CsvRow& fields) { handle_row(parse_plan_row(fields)); });
+}
+
+std::vector<PlanRow> read_plan_rows(const TextSource& source) {
+  std::vector<PlanRow> rows;
+  visit_plan_rows(source, [&](PlanRow row) { rows.push_back(std::move(row)); });
+  return rows;
+}
+
+ContactPlan read_plan_file(const TextSource& source, const ClusterConfig& cluster, NodeId local_node) {
+  return read_contacts(source, cluster, local_node, /*first_unknown_name=*/nullptr);
+}
+
+InitialPlan read_initial_plan(const ClusterConfig& cluster, NodeId local_node) {
+  try {
+    std::string name;
+    SharedPlan plan = std::make_shared<ContactPlan>(read_contacts(cluster.plan, cluster, local_node, &name));
+    return {std::move(plan), name.empty() ? ""
+                                          : fmt::format("{} names '{}', which the cluster file lacks",
+                                                        cluster.plan.string(), escape_text(name))};
+  } catch (const Error& error) {
+    return {std::make_shared<ContactPlan>(), error.what()};
+  }
+}
+
+ContactPlan parse_plan_text(std::string_view text, const ClusterConfig& cluster) {
+  return read_plan_file(TextSource("plan", text), cluster);
+}
+
+std::vector<Contact> select_configured_contacts(std::span<const Contact> contacts,
+                                                const ClusterConfig& cluster) {
+  const auto has_role = [&](NodeId id, Role role) {
+    const NodeConfig* node = cluster.find_node(id);
+    return node != nullptr && node->role == role && !is_removed_node(*node);
+  };
+  std::vector<Contact> selected;
+  std::ranges::copy_if(contacts, std::back_inserter(selected), [&](const Contact& contact) {
+    return has_role(contact.node, Role::kOrbital) && has_role(contact.station, Role::kStation);
+  });
+  return selected;
+}
+
+std::vector<PlanRow> to_plan_rows(std::span<const Contact> contacts, const ClusterConfig& cluster) {
+  const auto get_name = [&](NodeId id) {
+    const NodeConfig* node = cluster.find_node(id);
+    return node ? node->name : std::to_string(id);
+  };
+  std::vector<PlanRow> rows;
+  for (const Contact& contact : contacts) {
+    rows.push_back({get_name(contact.node), get_name(contact.station), contact.start, contact.end,
+                    contact.downlink, contact.uplink});
+  }
+  return rows;
+}
+
+std::string format_plan_rows(std::span<const PlanRow> rows) {
+  std::string text = fmt::format("{}{}\n", fmt::join(kColumns, ","),
+                                 !rows.empty() && rows.front().offer ? ",contact_id,booked" : "");
+  for (const PlanRow& row : rows) {
+    text += fmt::format("{},{},{},{},{},{}", format_csv_field(row.node), format_csv_field(row.station),
+                        format_time(row.start), format_time(row.end), row.downlink.to_mbps(),
+                        row.uplink.to_mbps());
+    if (row.offer)
+      text += fmt::format(",{},{}", format_csv_field(row.offer->contact_id), row.offer->is_booked);
+    text += '\n';
+  }
+  return text;
+}
+
+}  // namespace obt

@@ -1,0 +1,18 @@
+// What a running fleet accepts as its plan. The command line and the API apply the same checks.
+#pragma once
+
+#include "format/plan/plan_file.h"
+
+namespace obt {
+
+inline constexpr std::uint64_t kMaximumPlanTextBytes = 256 * kMebibyte;
+inline constexpr std::size_t kMaximumPlanLineCount = 2'000'000;
+inline constexpr std::size_t kMaximumEncodedPlanBytes = 24 * kMebibyte;
+
+enum class EmptyPlanPolicy { kRefuse, kAllow };
+
+// Throws kInvalidArgument; for too many bytes or lines, before it parses any.
+ContactPlan read_loadable_plan(const TextSource& source, const ClusterConfig& cluster,
+                               EmptyPlanPolicy policy);
+
+}  // namespace obt

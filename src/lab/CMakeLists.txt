@@ -1,1 +1,0 @@
-add_layer(lab LAYERS api planning simulation)

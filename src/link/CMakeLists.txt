@@ -1,1 +1,0 @@
-add_layer(link LAYERS bundle plan LIBRARIES $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:IPSec_MB>)

@@ -1,1 +1,0 @@
-add_layer(node LAYERS push pull)

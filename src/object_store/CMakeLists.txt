@@ -1,1 +1,0 @@
-add_layer(object_store LAYERS content PACKAGES libcurl libssl pugixml zlib)

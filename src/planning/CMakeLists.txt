@@ -1,1 +1,0 @@
-add_layer(planning LAYERS routing PACKAGES erfa pugixml)

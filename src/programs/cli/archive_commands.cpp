@@ -1,0 +1,217 @@
+// obt rm, prune, archive format and archive accept.
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "archive/recovery/archive_identity.h"
+#include "base/config/text_file.h"
+#include "base/core/file_operations.h"
+#include "base/platform/file_descriptor.h"
+#include "base/platform/posix_file_system.h"
+#include "base/platform/system_random.h"
+#include "programs/cli/commands.h"
+#include "programs/cli/file_selector.h"
+#include "programs/cli/shard_commands.h"
+#include "programs/cli/standard_output.h"
+#include "programs/cli/text_format.h"
+
+namespace obt {
+namespace {
+
+struct RemoveOptions {
+  std::vector<std::string> selectors;
+};
+
+struct PruneOptions {
+  std::string selector;
+  QueryParameters parameters;
+  bool is_dry_run = false;
+  bool selects_vanished = false;
+};
+
+std::string format_deletions(const char* verb, const Json& files) {
+  std::vector<TableRow> rows;
+  for (const Json& file : files)
+    rows.push_back({verb, format_bytes(file["size_bytes"]), format_selector(file)});
+  return format_table(rows);
+}
+
+ExitStatus run_rm(ClientSession& session, const RemoveOptions& options) {
+  if (std::ranges::any_of(options.selectors, [&](const std::string& selector) {
+        return parse_shard_selector(session, selector).has_value();
+      }))
+    return remove_shards(session, options.selectors);
+  std::vector<std::string> ids;  // All are resolved first, because a deletion changes `latest`.
+  for (const std::string& selector : options.selectors) {
+    if (!is_transfer_id(selector) && !parse_selector(session, selector).contains("sequence")) {
+      throw UsageError(fmt::format(
+          "selector '{}' has no sequence number; `obt prune --keep 0` deletes whole streams", selector));
+    }
+    ids.push_back(resolve_transfer_id(session, selector));
+  }
+  Json files = Json::array();
+  for (const std::string& id : ids)
+    files.push_back(session.client.post_json("/v1/transfers/" + id + "/delete"));
+  session.print_result({{"files", files}}, format_deletions("deleted", files));
+  for (const Json& file : files) {
+    const std::string other_id = file.value("path_shared_with", "");
+    const auto is_other_push = [&](const Json& push) { return push["id"] == other_id; };
+    if (!other_id.empty() && std::ranges::none_of(files, is_other_push))
+      fmt::print(stderr, "obt: push {} also has the path {}, and stays visible\n", other_id,
+                 file.value("path", ""));
+  }
+  return ExitStatus::kSuccess;
+}
+
+// A node of release 0.3.0 omits both fields.
+void report_damaged_files(const Json& result) {
+  const std::uint64_t damaged_count = result.value("damaged_count", std::uint64_t{0});
+  if (damaged_count == 0) return;
+  for (const Json& file : result["damaged_files"]) {
+    fmt::print(stderr, "obt: skipped {}: {}\n", file["path"].get<std::string>(),
+               file["reason"].get<std::string>());
+  }
+  fmt::print(
+      stderr,
+      "obt: {} damaged or unreadable files were kept, and do not count toward --keep; restore them, or "
+      "delete them with `obt rm`\n",
+      damaged_count);
+}
+
+ExitStatus run_prune(ClientSession& session, const PruneOptions& options) {
+  if (const auto prefix = parse_shard_selector(session, options.selector);
+      prefix && !options.selects_vanished)
+    return prune_shards(session, *prefix, options.parameters, options.is_dry_run);
+  QueryParameters query = parse_selector(session, options.selector, options.parameters);
+  if (query.contains("sequence"))
+    throw UsageError(fmt::format("selector '{}' names one file; `obt rm` deletes it", options.selector));
+  // "$NODE/$STREAM" with an unset variable must not widen the deletion.
+  if (query["stream"].empty() && !options.selector.empty() &&
+      (!query.contains("node") || options.selector.ends_with('/'))) {
+    throw UsageError(fmt::format(
+        "selector '{}' names no stream: write NODE for all of a node's streams, or nothing for all",
+        options.selector));
+  }
+  if ((query["keep"].empty() && query["older_than"].empty()) != options.selects_vanished)
+    throw UsageError("a retention rule needs --keep, --older-than or both; or --vanished alone");
+  if (options.selects_vanished) query["vanished"] = "true";
+  if (options.is_dry_run) query["dry_run"] = "true";
+  const Json result = session.client.post_json("/v1/prune", query);
+  const char* verb = options.is_dry_run ? "would delete" : "deleted";
+  if (options.selects_vanished) verb = options.is_dry_run ? "vanished" : "recorded as deleted";
+  const std::string cutoff = result.contains("published_before")
+                                 ? ", published before " + result["published_before"].get<std::string>()
+                                 : "";
+  session.print_result(result,
+                       fmt::format("{}{} {} files, {}{}\n", format_deletions(verb, result["files"]), verb,
+                                   result["file_count"].dump(), format_bytes(result["size_bytes"]), cutoff));
+  report_damaged_files(result);
+  return ExitStatus::kSuccess;
+}
+
+void register_rm(Command command) {
+  RemoveOptions& options = set_client_action(command, run_rm);
+  command.add_option("selectors", &options.selectors, "The files or directories to delete").set_required();
+  command.set_footer(fmt::format("{}Example: obt rm sat-01/checkpoints/12 --node archive-1", kSelectorHelp));
+}
+
+void register_prune(Command command) {
+  PruneOptions& options = set_client_action(command, run_prune);
+  command.add_option("selector", &options.selector,
+                     "NODE or NODE/STREAM; STREAM on an orbital node; by default all");
+  command.add_option("--stream", &options.parameters["stream"], "Only this stream");
+  command
+      .add_option("--keep,--keep-latest", &options.parameters["keep"],
+                  "Keep the newest N files of each stream (default: 1)")
+      .set_value_name("N")
+      .set_validator(parse_integer<std::uint64_t>);
+  command
+      .add_option("--older-than", &options.parameters["older_than"],
+                  "Delete only files that have been visible for this long, such as 30d")
+      .set_value_name("DURATION")
+      .set_validator(parse_age);
+  command.add_flag("--vanished", &options.selects_vanished,
+                   "Record that the files which the store lacks were deleted deliberately");
+  command.add_flag("--dry-run", &options.is_dry_run, "List the files without deleting them");
+  command.set_footer("Example: obt prune sat-01/checkpoints --keep 10 --older-than 30d --node archive-1");
+}
+
+void register_format(Command command) {
+  command.set_footer(
+      "Run it once, where the store is reachable; no node needs to run. It deletes nothing, and keeps an "
+      "existing\n"
+      "identity. Then give the cluster file to every archive node.");
+  command.set_action([](const GlobalOptions& options) {
+    const std::string id = format_store(options);
+    const std::string store = options.load_cluster().archive.store;
+    print_result(options.use_json, {{"store", store}, {"id", id}},
+                 fmt::format("{} holds archive {}, which the cluster file names.\n", store, id));
+    return ExitStatus::kSuccess;
+  });
+}
+
+void register_accept(Command command) {
+  command.set_footer(
+      "Run it once, on any archive node, after restoring the store from a backup. Files that the store lacks "
+      "become\n"
+      "`failed`. Each orbital node's streams continue in its next contact, after their last sequence "
+      "numbers.");
+  command.set_action([](const GlobalOptions& options) {
+    ClientSession session(options);
+    const Json result = session.client.post_json("/v1/archive/accept");
+    session.print_result(result,
+                         fmt::format("{} is the fleet's archive.\n", result["store"].get<std::string>()));
+    return ExitStatus::kSuccess;
+  });
+}
+
+// Gives `path` the user and group of `owner` if root owns it, and returns whether it did. A file system may
+// refuse that.
+bool transfer_root_ownership(const Path& path, const struct stat& owner) {
+  struct stat status {};
+  return geteuid() == 0 && lstat(path.c_str(), &status) == 0 && status.st_uid == 0 &&
+         lchown(path.c_str(), owner.st_uid, owner.st_gid) == 0;
+}
+
+// The gateways must write to the directories that root's format creates in their store.
+void transfer_formatted_paths(const Path& store) {
+  struct stat owner {};
+  if (geteuid() != 0 || stat(store.c_str(), &owner) != 0 || owner.st_uid == 0) return;
+  transfer_root_ownership(store / "probes", owner);
+  transfer_root_ownership(store / "staging", owner);
+  transfer_root_ownership(store / "identity", owner);
+  if (std::filesystem::is_symlink(store / "identity")) return;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(store / "identity"))
+    transfer_root_ownership(entry.path(), owner);
+}
+
+}  // namespace
+
+std::string format_store(const GlobalOptions& options) {
+  const ArchiveConfig archive = options.load_cluster().archive;
+  PosixFileSystem file_system;
+  SystemRandom random;
+  const std::uint64_t id = format_archive(archive, file_system, random);
+  if (!archive.store.starts_with("s3://")) transfer_formatted_paths(archive.store);
+  if (!archive.id) {
+    const Path path = std::filesystem::canonical(options.cluster_path);
+    const std::filesystem::perms permissions = std::filesystem::status(path).permissions();
+    struct stat owner {};
+    check_system_call(stat(path.c_str(), &owner), "stat " + path.string());
+    replace_file_durably(file_system, path, as_bytes(insert_archive_id(read_text_file(path), id)));
+    transfer_root_ownership(path, owner);
+    std::filesystem::permissions(path, permissions);
+  }
+  return fmt::format("{:016x}", id);
+}
+
+void register_archive_commands(Command root) {
+  register_rm(root.add_subcommand("rm", "Delete visible files or shards"));
+  register_prune(root.add_subcommand("prune", "Delete old visible files or shards by count and age"));
+  Command archive = root.add_subcommand("archive", "Administer the archive's store");
+  register_format(
+      archive.add_subcommand("format", "Give the store an identity, and write it to the cluster file"));
+  register_archive_copy_command(archive);
+  register_accept(archive.add_subcommand("accept", "Continue an archive that has lost records"));
+}
+
+}  // namespace obt

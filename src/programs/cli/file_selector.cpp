@@ -1,0 +1,85 @@
+#include "programs/cli/file_selector.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kTransferIdLength = 32;
+
+// inbox/ is also the inbox's root, which it denotes unless the node has pulled into a stream of that name.
+bool selects_inbox_stream(ClientSession& session, const Path& selector) {
+  if (session.node.role != Role::kOrbital || selector.empty() || *selector.begin() != "inbox") return false;
+  const auto second_component = std::next(selector.begin());
+  const std::string sequence = second_component == selector.end() ? "" : second_component->native();
+  if (sequence != "latest" && sequence.find_first_not_of("0123456789") != std::string::npos) return false;
+  const QueryParameters query{{"stream", "inbox"}, {"direction", "pull"}, {"limit", "1"}};
+  try {
+    return !session.client.get_json("/v1/status", query)["transfers"].empty();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kUnauthorized) throw;
+    return false;  // The token's prefixes exclude that stream.
+  }
+}
+
+// Removes the part up to objects/ or inbox/ from a URL, a path on this machine, or a path within the store.
+Path remove_root(ClientSession& session, const std::string& selector) {
+  if (selects_inbox_stream(session, selector)) return selector;
+  const Path root = session.node.role == Role::kOrbital ? session.node.data_directory / "inbox"
+                                                        : Path(session.cluster.archive.store) / "objects";
+  for (const Path& path :
+       {Path(selector), root.parent_path() / selector, std::filesystem::current_path() / selector}) {
+    Path remainder = path.lexically_normal().lexically_relative(root);
+    if (!selector.empty() && !remainder.empty() && *remainder.begin() != "..") return remainder;
+  }
+  return selector;
+}
+
+}  // namespace
+
+bool is_transfer_id(std::string_view text) {
+  return text.size() == kTransferIdLength && text.find_first_not_of("0123456789abcdefABCDEF") == text.npos;
+}
+
+QueryParameters parse_selector(ClientSession& session, const std::string& selector, QueryParameters filters) {
+  constexpr std::array kComponentNames = {"node", "stream", "sequence", "name"};
+  std::size_t index = session.node.role == Role::kOrbital ? 1 : 0;
+  QueryParameters components;
+  for (const Path& component : remove_root(session, selector).relative_path()) {
+    if (component.empty() || component == ".") continue;
+    if (index < kComponentNames.size()) {
+      components[kComponentNames.at(index++)] = component;
+    } else if (session.node.role == Role::kOrbital) {
+      components["name"] += '/' + component.native();
+    } else {
+      throw UsageError(fmt::format("selector '{}' has components after NAME", selector));
+    }
+  }
+  for (const auto& [name, value] : components) {
+    if (!filters[name].empty() && filters[name] != value)
+      throw UsageError(fmt::format("selector '{}' contradicts --{} {}", selector, name, filters[name]));
+    filters[name] = value;
+  }
+  return filters;
+}
+
+std::string resolve_transfer_id(ClientSession& session, const std::string& selector) {
+  if (is_transfer_id(selector)) return selector;
+  const Json files =
+      session.client.get_json("/v1/files", parse_selector(session, selector, {{"limit", "2"}}))["files"];
+  if (files.size() == 1) return files.front()["id"];
+  throw Error(ErrorCode::kNotFound, "'{}' selects {} visible file on node {}", selector,
+              files.empty() ? "no" : "more than one", session.node.name);
+}
+
+std::string get_file_name(const Json& file) {
+  return remove_object_prefix(file["name"], file.value("prefix", "").size());
+}
+
+std::string format_selector(const Json& file) {
+  if (file["state"] == "recovered") return file["path"];
+  return fmt::format("{}{}/{:08}/{}{}",
+                     file["direction"] == "push" ? file["node"].get<std::string>() + '/' : "",
+                     file["stream"].get<std::string>(), file["sequence"].get<std::uint64_t>(),
+                     get_file_name(file), file["is_directory"] == true ? "/" : "");
+}
+
+}  // namespace obt

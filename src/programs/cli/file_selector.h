@@ -1,0 +1,22 @@
+// The selectors by which commands name published files.
+#pragma once
+
+#include "programs/cli/client_session.h"
+
+namespace obt {
+
+inline constexpr const char* kSelectorHelp =
+    "A selector is a transfer id, a path that `obt ls` or `obt status` printed, or its leading components:\n"
+    "NODE/STREAM/SEQUENCE/NAME on an archive node, STREAM/SEQUENCE/NAME on an orbital node.\n"
+    "SEQUENCE may be `latest`. For ls, get, rm and prune, shards/NAME and shards/PREFIX/ select shards.\n";
+
+bool is_transfer_id(std::string_view text);
+// Returns `filters` with the selector's components as parameters of /v1/files.
+QueryParameters parse_selector(ClientSession& session, const std::string& selector,
+                               QueryParameters filters = {});
+// Returns the id of the one transfer that the selector names. Throws kNotFound otherwise.
+std::string resolve_transfer_id(ClientSession& session, const std::string& selector);
+std::string format_selector(const Json& file);
+std::string get_file_name(const Json& file);
+
+}  // namespace obt

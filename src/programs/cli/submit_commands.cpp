@@ -1,0 +1,271 @@
+// obt push, pull and put.
+#include <set>
+
+#include "api/parameters.h"
+#include "base/config/csv_table.h"
+#include "format/manifest/hash_chain.h"
+#include "programs/cli/commands.h"
+#include "programs/cli/data_sets.h"
+#include "programs/cli/shard_commands.h"
+#include "programs/cli/shard_progress.h"
+#include "programs/cli/submission_options.h"
+#include "programs/cli/text_format.h"
+#include "programs/cli/transfer_text.h"
+#include "programs/cli/transfer_wait.h"
+#include "programs/cli/upload.h"
+
+namespace obt {
+namespace {
+
+constexpr Duration kAdmissionTimeout = 5s;
+constexpr Duration kAdmissionPollInterval = 50ms;
+
+struct SubmitOptions {
+  SubmissionOptions common;
+  Path path;
+  std::string name;
+  std::string destinations;
+  std::string idempotency_key;
+  bool should_wait = false;
+  bool is_data_set = false;
+  std::string timeout;
+
+  void add_options(Command command) {
+    common.add_options(command);
+    command.add_option("--idempotency-key", &idempotency_key,
+                       "A retry with the same key returns the first transfer");
+    command.add_flag("--wait", &should_wait, "Wait until the transfer is final or failed");
+    command
+        .add_option("--timeout", &timeout,
+                    "Wait, but exit with status 4 after this long; the transfer continues")
+        .set_value_name("DURATION");
+  }
+
+  Submission create_submission() const {
+    Submission submission = common.create_submission();
+    submission.name = name;
+    submission.idempotency_key = idempotency_key;
+    return submission;
+  }
+
+  std::optional<MonotonicTime> get_wait_deadline() const {
+    return should_wait || !timeout.empty() ? std::optional(parse_wait_deadline(timeout)) : std::nullopt;
+  }
+};
+
+// Replaces `transfer` with its state after the wait, if there is one.
+ExitStatus finish_submission(ClientSession& session, Json& transfer,
+                             std::optional<MonotonicTime> wait_deadline, bool shows_progress = true) {
+  const ExitStatus status = get_exit_status(transfer, ExitStatus::kSuccess);
+  if (!wait_deadline || status != ExitStatus::kSuccess) return status;
+  if (Json outcome = wait_for_transfer(session, transfer["id"], *wait_deadline, shows_progress);
+      !outcome.is_null()) {
+    transfer = std::move(outcome);
+  }
+  return get_exit_status(transfer, ExitStatus::kTimeout);
+}
+
+// Accepted transfers are printed whatever fails afterwards, so that the caller does not submit them again.
+ExitStatus run_after_acceptance(const std::function<ExitStatus()>& operation) {
+  try {
+    return operation();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "obt: {}\n", error.what());
+    return ExitStatus::kError;
+  }
+}
+
+// The node can refuse a pull only once the archive has told it the size. In a contact that is one round trip.
+void wait_for_admission(ApiClient& client, Json& transfer) {
+  for (Duration elapsed = 0s; elapsed < kAdmissionTimeout; elapsed += kAdmissionPollInterval) {
+    using enum ReasonCode;
+    const bool is_out_of_contact =
+        std::set{kWaitingForContact, kPlanExhausted, kArchiveUnreachable, kPeerIncompatible,
+                 kTransmitterInhibited}
+            .contains(parse_reason_code(transfer["reason_code"].get<std::string>()));
+    if (is_final_or_failed(transfer) || is_out_of_contact || !transfer["size_bytes"].is_null()) break;
+    transfer = client.get_transfer(transfer["id"], kAdmissionPollInterval);
+  }
+}
+
+ExitStatus report_submission(ClientSession& session, Json transfer,
+                             std::optional<MonotonicTime> wait_deadline, bool awaits_admission = false) {
+  if (wait_deadline && !session.use_json && !transfer.contains("final_time")) {
+    fmt::print(stderr, "Accepted as {}. Interrupting the wait does not stop it.\n",
+               transfer["id"].get<std::string>());
+  }
+  const bool awaits_shard_check = transfer.contains("awaits_shard_check");
+  if (awaits_shard_check) {
+    fmt::print(stderr,
+               "obt: {} cannot check now whether the shard was replaced; if it was, the node pulls it again "
+               "in its next contact\n",
+               session.node.name);
+  }
+  const ExitStatus status = run_after_acceptance([&] {
+    if (awaits_admission) wait_for_admission(session.client, transfer);
+    return finish_submission(session, transfer, wait_deadline);
+  });
+  if (awaits_shard_check) transfer["awaits_shard_check"] = true;
+  session.print_result(transfer, format_transfer_details(transfer, session.node.name));
+  return status;
+}
+
+ExitStatus run_push(ClientSession& session, const SubmitOptions& options) {
+  const auto wait_deadline = options.get_wait_deadline();
+  try {
+    return report_submission(
+        session, push_upload(session.client, open_upload(options.path), options.create_submission()),
+        wait_deadline);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kStorageExhausted) throw;
+    fmt::print(stderr, "obt: refused: {}\n", error.what());
+    return ExitStatus::kRefused;
+  }
+}
+
+std::set<NodeId> parse_destinations(const ClusterConfig& cluster, const std::string& text) {
+  const std::vector<NodeId> orbital_nodes = cluster.list_nodes(Role::kOrbital);
+  if (text == "all") return {orbital_nodes.begin(), orbital_nodes.end()};
+  std::set<NodeId> destinations;
+  for (const std::string& name : split_csv_line(text, ',')) {
+    const NodeConfig& node = cluster.get_node(trim_whitespace(name));
+    if (node.role != Role::kOrbital)
+      throw UsageError(fmt::format("--to: {} is not an orbital node", node.name));
+    destinations.insert(node.id);
+  }
+  if (destinations.empty()) throw UsageError("--to names no node");
+  return destinations;
+}
+
+ExitStatus finish_ground_requests(ClientSession& session, Json& transfers,
+                                  std::optional<MonotonicTime> wait_deadline, bool is_data_set) {
+  ExitStatus status = ExitStatus::kSuccess;
+  std::set<std::string> blocked_nodes;  // A failed pull blocks the later ones of its stream.
+  std::optional<ShardProgress> progress;
+  if (wait_deadline && is_data_set) progress.emplace("Finished", transfers.size());
+  if (wait_deadline)
+    wait_deadline = std::max<MonotonicTime>(*wait_deadline, std::chrono::steady_clock::now());
+  for (Json& transfer : transfers) {
+    const std::optional<MonotonicTime> no_deadline;
+    const auto& deadline = blocked_nodes.contains(transfer["node"]) ? no_deadline : wait_deadline;
+    status = std::max(status, deadline && is_wait_over(*deadline)
+                                  ? get_exit_status(transfer, ExitStatus::kTimeout)
+                                  : finish_submission(session, transfer, deadline, !progress));
+    if (progress && is_final_or_failed(transfer)) progress->add_shards(1);
+    if (transfer["state"] == "failed") blocked_nodes.insert(transfer["node"]);
+  }
+  return status;
+}
+
+// A valid key that has no room for its suffixes is hashed. pull_data_set() appends a digest for each shard.
+// The archive node's resolve_node_key() parses these suffixes.
+std::string derive_node_key(const SubmitOptions& options, const std::string& node_name) {
+  const std::string& key = options.idempotency_key;
+  const std::size_t suffix_bytes =
+      1 + node_name.size() + (options.name.ends_with('/') ? 1 + 2 * sizeof(Sha256Digest) : 0);
+  const bool needs_hash =
+      key.size() <= kMaximumIdempotencyKeyBytes && key.size() + suffix_bytes > kMaximumIdempotencyKeyBytes;
+  return (needs_hash ? format_hex(compute_sha256(as_bytes(key))) : key) + '/' + node_name;
+}
+
+ExitStatus request_from_ground(ClientSession& session, const SubmitOptions& options) {
+  const auto wait_deadline = options.get_wait_deadline();
+  Submission submission = options.create_submission();
+  const std::set<NodeId> destinations = parse_destinations(session.cluster, options.destinations);
+  const Json shards = options.name.ends_with('/') ? list_shards(session, options.name) : Json();
+  if (shards.is_array() && shards.empty())
+    throw Error(ErrorCode::kNotFound, "the archive has no shard below {}", options.name);
+  Json transfers = Json::array();
+  const ExitStatus status = run_after_acceptance([&] {
+    for (const NodeId id : destinations) {
+      const std::string& name = session.cluster.get_node(id).name;
+      if (!options.idempotency_key.empty()) submission.idempotency_key = derive_node_key(options, name);
+      if (shards.is_null()) {
+        transfers.push_back(session.client.pull_shard(submission, name));
+      } else {
+        pull_data_set(session, submission, shards, name, transfers);
+      }
+    }
+    return finish_ground_requests(session, transfers, wait_deadline, shards.is_array());
+  });
+  if (!transfers.empty()) {
+    session.print_result({{"transfers", transfers}},
+                         format_transfer_table(transfers, std::chrono::system_clock::now()));
+  }
+  return status;
+}
+
+ExitStatus run_pull(ClientSession& session, const SubmitOptions& options) {
+  if (!options.destinations.empty()) return request_from_ground(session, options);
+  if (session.node.role == Role::kArchive) throw UsageError("on an archive node, pull needs --to NODES");
+  if (options.name.ends_with('/'))
+    throw UsageError("only an archive node knows the shards below a prefix; run this there, with --to NODES");
+  const auto wait_deadline = options.get_wait_deadline();
+  const Submission submission = options.create_submission();
+  return report_submission(session, session.client.pull_shard(submission), wait_deadline,
+                           !wait_deadline && submission.if_infeasible == InfeasiblePolicy::kRefuse);
+}
+
+ExitStatus run_put(ClientSession& session, const SubmitOptions& options) {
+  if (options.is_data_set) return put_data_set(session, options.path, options.name);
+  const Upload upload = open_upload(options.path);
+  const Json shard =
+      session.client.put_shard(options.name, upload.is_directory, upload.size_bytes, upload.source);
+  session.print_result(shard, format_table({{"object", shard["object"]},
+                                            {"size", format_bytes(shard["size_bytes"])},
+                                            {"size on uplink", format_bytes(shard["payload_bytes"])},
+                                            {"sha256", shard["sha256"]}}));
+  return ExitStatus::kSuccess;
+}
+
+void register_push(Command command) {
+  SubmitOptions& options = set_client_action(command, run_push);
+  command.add_option("path", &options.path, "A file, a directory, or - for standard input").set_required();
+  options.add_options(command);
+  options.common.add_push_options(command);
+  command.add_option("--name", &options.name,
+                     "The name in the archive; by default the path's last component");
+  command.set_footer(
+      "Returns once the node holds the data durably, so you may delete the source.\n"
+      "Example: obt push step-4000/ --stream checkpoints --deadline 3h --node sat-01");
+}
+
+void register_pull(Command command) {
+  SubmitOptions& options = set_client_action(command, run_pull);
+  command
+      .add_option("object", &options.name,
+                  "A shard, PREFIX/ for all below it, or objects/NODE/STREAM/SEQUENCE|latest")
+      .set_required();
+  options.add_options(command);
+  command
+      .add_option("--to", &options.destinations,
+                  "On an archive node: orbital nodes, separated by commas, or `all`")
+      .set_value_name("NODES");
+  command.set_footer(
+      "The shard appears as DATA_DIRECTORY/inbox/STREAM/SEQUENCE/NAME. Delete it to free its space.\n"
+      "Examples: obt pull corpus/shard-17 --stream training --node sat-01\n"
+      "          obt pull objects/sat-01/checkpoints/latest --stream restore --node sat-02\n"
+      "          obt pull corpus/ --stream training --node archive-1 --to sat-01,sat-02");
+}
+
+void register_put(Command command) {
+  SubmitOptions& options = set_client_action(command, run_put);
+  command.add_option("path", &options.path, "A file, a directory, or - for standard input").set_required();
+  command.add_option("object", &options.name, "The name that `obt pull` asks for").set_required();
+  command.add_flag("--each", &options.is_data_set,
+                   "Store each new or changed file of the directory as the shard OBJECT/RELATIVE_PATH");
+  command.set_footer(
+      "Putting an object again replaces it for later pulls.\n"
+      "Example: obt put shard-17.jsonl corpus/shard-17 --node archive-1");
+}
+
+}  // namespace
+
+void register_submit_commands(Command root) {
+  register_push(root.add_subcommand("push", "Send a file or directory from an orbital node to the archive"));
+  register_pull(root.add_subcommand("pull", "Request a shard from the archive for an orbital node"));
+  register_put(root.add_subcommand("put", "Store a shard in the archive for nodes to pull"));
+  register_shards_command(root);
+}
+
+}  // namespace obt

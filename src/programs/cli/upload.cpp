@@ -1,0 +1,152 @@
+#include "programs/cli/upload.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <utility>
+
+#include "base/platform/file_descriptor.h"
+#include "format/content/tar_packer.h"
+#include "programs/cli/source_version.h"
+
+namespace obt {
+namespace {
+
+auto get_version(const struct stat& status) {
+  return std::tuple(status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+}
+
+class FileReader {
+ public:
+  FileReader(FileDescriptor file, const std::string& name)
+      : file_(std::move(file)), name_(name), operation_("read " + name), initial_status_(get_status()) {
+    // Files in /proc report size 0 whatever their content, so they are read like pipes.
+    const off_t size = initial_status_.st_size - lseek(file_.get(), 0, SEEK_CUR);
+    if (S_ISREG(initial_status_.st_mode) && size > 0) remaining_bytes_ = size;
+  }
+
+  std::optional<std::uint64_t> get_remaining_bytes() const { return remaining_bytes_; }
+
+  std::size_t read_bytes(MutableByteView buffer) {
+    // libcurl's buffer starts 16 bytes into a page. Some AMD CPUs copy there much more slowly from the start
+    // of a page, so a short first read shifts the offsets of all later ones.
+    constexpr std::size_t kFirstReadBytes = 2048;
+    if (std::exchange(is_first_read_, false) && remaining_bytes_ > buffer.size())
+      buffer = buffer.first(std::min(buffer.size(), kFirstReadBytes));
+    const std::size_t requested_size = std::min(buffer.size(), remaining_bytes_.value_or(SIZE_MAX));
+    if (requested_size == 0) return 0;
+    const std::size_t size = check_system_call(read(file_.get(), buffer.data(), requested_size), operation_);
+    if (remaining_bytes_) *remaining_bytes_ -= size;
+    if ((size == 0 || remaining_bytes_ == 0) && has_changed()) throw_source_changed(name_);
+    return size;
+  }
+
+  bool needs_second_read() const { return remaining_bytes_ && !are_writes_timestamped(file_.get()); }
+
+  // Reads the remaining bytes without moving the file's offset. This reader must outlive the result.
+  ByteSource create_second_source() const {
+    return [this, offset = lseek(file_.get(), 0, SEEK_CUR)](MutableByteView buffer) mutable {
+      const ssize_t size =
+          check_system_call(pread(file_.get(), buffer.data(), buffer.size(), offset), operation_);
+      offset += size;
+      return static_cast<std::size_t>(size);
+    };
+  }
+
+ private:
+  struct stat get_status() const {
+    struct stat status {};
+    check_system_call(fstat(file_.get(), &status), operation_);
+    return status;
+  }
+
+  bool has_changed() const {
+    return remaining_bytes_ > 0 ||
+           (S_ISREG(initial_status_.st_mode) && get_version(get_status()) != get_version(initial_status_));
+  }
+
+  FileDescriptor file_;
+  std::string name_;
+  std::string operation_;
+  struct stat initial_status_;
+  std::optional<std::uint64_t> remaining_bytes_;
+  bool is_first_read_ = true;
+};
+
+class DirectoryReader {
+ public:
+  DirectoryReader(const Path& path, const std::vector<std::string>& member_names,
+                  const VolatileFiles& volatile_files)
+      : file_system_(path, volatile_files),
+        packer_(file_system_, path, CacheMode::kBuffered, member_names),
+        remaining_bytes_(packer_.compute_size_bytes()),
+        needs_second_read_(file_system_.has_snapshot_without_content()) {
+    for (const TarEntry& entry : packer_.get_entries()) {
+      if (entry.is_directory || file_system_.has_snapshot(path / entry.path)) continue;
+      auto& [file_path, status] = initial_statuses_.emplace_back();
+      file_path = path / entry.path;
+      const std::string operation = "open " + file_path;
+      const FileDescriptor file(open(file_path.c_str(), O_RDONLY | O_NONBLOCK), operation);
+      check_system_call(fstat(file.get(), &status), operation);
+      needs_second_read_ = needs_second_read_ || !are_writes_timestamped(file.get());
+    }
+  }
+
+  std::optional<std::uint64_t> get_remaining_bytes() const { return remaining_bytes_; }
+  bool needs_second_read() const { return needs_second_read_; }
+  ByteSource create_second_source() const { return packer_.create_source(); }
+
+  std::size_t read_bytes(MutableByteView buffer) {
+    const std::size_t size = source_(buffer);
+    remaining_bytes_ -= size;
+    if (size == 0 || remaining_bytes_ > 0) return size;
+    // The packer compares modification times, which a writer can set back.
+    for (const auto& [path, initial_status] : initial_statuses_) {
+      struct stat status {};
+      if (stat(path.c_str(), &status) != 0 || get_version(status) != get_version(initial_status))
+        throw_source_changed(path);
+    }
+    return size;
+  }
+
+ private:
+  SnapshotFileSystem file_system_;
+  TarPacker packer_;
+  ByteSource source_ = packer_.create_source();
+  std::uint64_t remaining_bytes_;
+  std::vector<std::pair<std::string, struct stat>> initial_statuses_;  // By path.
+  bool needs_second_read_;
+};
+
+template <typename Reader>
+ByteSource create_checked_source(const std::shared_ptr<Reader>& reader, const Path& path) {
+  ByteSource source = std::bind_front(&Reader::read_bytes, reader);
+  if (!reader->needs_second_read()) return source;
+  return create_rereading_source(source, reader->create_second_source(), *reader->get_remaining_bytes(),
+                                 path);
+}
+
+Upload open_file_upload(FileDescriptor file, const Path& path) {
+  const auto reader = std::make_shared<FileReader>(std::move(file), path);
+  return {path.filename(), false, reader->get_remaining_bytes(), create_checked_source(reader, path)};
+}
+
+Upload open_directory_upload(const Path& path, const std::vector<std::string>& member_names,
+                             const VolatileFiles& volatile_files) {
+  const auto reader = std::make_shared<DirectoryReader>(path, member_names, volatile_files);
+  const Path name = (std::filesystem::absolute(path) / "").lexically_normal().parent_path().filename();
+  return {name, true, reader->get_remaining_bytes(), create_checked_source(reader, path)};
+}
+
+}  // namespace
+
+Upload open_upload(const Path& path, const std::vector<std::string>& member_names,
+                   const VolatileFiles& volatile_files) {
+  if (path == "-") return open_file_upload(FileDescriptor(dup(STDIN_FILENO), "read standard input"), "stdin");
+  const std::string operation = "open " + path.string();
+  FileDescriptor file(open(path.c_str(), O_RDONLY), operation);
+  return std::filesystem::is_directory(path) ? open_directory_upload(path, member_names, volatile_files)
+                                             : open_file_upload(std::move(file), path);
+}
+
+}  // namespace obt

@@ -1,0 +1,21 @@
+// Opens a file, a directory or standard input as the body of a request.
+#pragma once
+
+#include "api/http_message.h"
+#include "programs/cli/snapshot_file_system.h"
+
+namespace obt {
+
+struct Upload {
+  std::string name;
+  bool is_directory = false;
+  std::optional<std::uint64_t> size_bytes;  // nullopt for a pipe.
+  // If the source changes, it throws before it delivers the last byte, so the node discards the upload.
+  ByteSource source;
+};
+
+// "-" is standard input. member_names is as in TarPacker. Of a directory, volatile_files may change.
+Upload open_upload(const Path& path, const std::vector<std::string>& member_names = {},
+                   const VolatileFiles& volatile_files = {});
+
+}  // namespace obt

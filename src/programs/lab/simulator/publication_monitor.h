@@ -1,0 +1,55 @@
+// Observes the simulated object store and inboxes: it hashes each file at the moment that it appears.
+#pragma once
+
+#include <set>
+
+#include "programs/lab/simulator/simulated_node.h"
+
+namespace obt {
+
+class PublicationMonitor {
+ public:
+  explicit PublicationMonitor(SimulationContext& context);
+
+  void handle_created_path(const SimulatedNode& node, const Path& path);
+  void audit_release(const SimulatedNode& node,
+                     const TransferId& id);  // A visible push must be durable by then.
+  void delete_pulled_files();
+  void delete_files(NodeId orbital_node, Direction direction);
+  void expect_deletion(const std::string& path);  // A user has asked a node to delete the file.
+  bool was_deleted(const std::string& path) const { return deleted_paths_.contains(path); }
+  void cancel_release_audits() { unaudited_pushes_.clear(); }
+  void verify_files();  // Sets ObservedFile::is_intact_at_end.
+  bool was_restored(NodeId node, std::size_t row_index) const {
+    return restored_rows_.contains({node, row_index});
+  }
+
+ private:
+  struct PresentFile {
+    std::size_t file_index = 0;  // Into Observation::files.
+    SimulatedFileSystem* disk = nullptr;
+  };
+
+  struct StoredPush {
+    Path path;
+    Sha256Digest sha256{};
+  };
+
+  void track_repeated_pull(const ObservedFile& file, SimulatedFileSystem& disk);
+  void record_restored_file(const ObservedFile& file);
+  void record_recovered_file(const SimulatedNode& node, const Path& path);
+  void delete_files_if(const std::function<bool(const ObservedFile&)>& is_selected);
+  void record_file(const SimulatedNode& node, const Path& root, const Path& path);
+  void verify_file(const PresentFile& present);
+
+  SimulationContext& context_;
+  Path objects_directory_;
+  Path recovered_directory_;
+  std::set<std::pair<std::string, Sha256Digest>> recorded_files_;
+  std::vector<PresentFile> present_files_;
+  std::set<std::string> deleted_paths_;
+  std::map<std::size_t, StoredPush> unaudited_pushes_;  // By row index.
+  std::set<std::pair<NodeId, std::size_t>> restored_rows_;
+};
+
+}  // namespace obt

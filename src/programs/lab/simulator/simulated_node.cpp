@@ -1,0 +1,159 @@
+#include "programs/lab/simulator/simulated_node.h"
+
+#include <numeric>
+
+#include "format/content/tar_packer.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kSocketBufferBytes = 4 * kMebibyte;  // It fills only while the process is paused.
+
+}  // namespace
+
+SimulatedNode::SimulatedNode(SimulationContext& context, NodeId id, SimulatedNetwork& network,
+                             std::shared_ptr<SimulatedFileSystem> disk, SimulatedFileSystem& store_disk,
+                             NodeObserver& observer)
+    : context_(context),
+      config_(context.cluster.get_node(id)),
+      network_(network),
+      observer_(observer),
+      disk_(std::move(disk)),
+      store_disk_(store_disk),
+      file_system_(*disk_, store_disk, context.cluster.archive.store,
+                   [this](const Path& path) { observer_.handle_created_path(*this, path); }),
+      random_(context.random.draw_bits()),
+      keys_(create_seeded_key_set(id, context.scenario.seed)),
+      maximum_work_delay_(context.settings.maximum_work_delay) {}
+
+void SimulatedNode::start_process() {
+  ++start_count_;
+  queued_datagram_bytes_ = 0;
+  loop_ = std::make_unique<SimulatedEventLoop>(context_.scheduler, random_.draw_bits(), config_.name);
+  loop_->set_wall_clock_offset(clock_offset_);
+  loop_->set_maximum_work_delay(maximum_work_delay_);
+  loop_->set_sync_delay(context_.scenario.get_node(config_.id).sync_delay);
+  loop_->set_maximum_store_delay(maximum_store_delay_);
+  file_system_.handle_restart();
+  cluster_ = context_.cluster;
+  if (const std::optional<StationAddition>& addition = context_.settings.station_addition;
+      addition && !knows_added_station_)
+    std::erase_if(cluster_.nodes, [&](const NodeConfig& node) { return node.id == addition->station; });
+  link_threads_.emplace(LinkDevices{cluster_, *loop_, *this, this}, config_.id, *loop_);
+  try {
+    if (config_.role == Role::kArchive)
+      archive_ = open_archive(context_.cluster.archive, config_.name, file_system_, random_);
+    engine_ = create_engine({.cluster = cluster_,
+                             .self = config_.id,
+                             .initial_plan = context_.initial_plan,
+                             .keys = keys_,
+                             .loop = *loop_,
+                             .random = random_,
+                             .link_threads = *link_threads_,
+                             .file_system = file_system_,
+                             .archive = archive_.get(),
+                             .trace = this,
+                             .use_ingest_threads = false,
+                             .catalog = {.database_path = catalog_file_.get_path()}});
+  } catch (const Error&) {
+    stop_process();
+    throw;
+  }
+}
+
+void SimulatedNode::stop_process() {
+  if (!loop_) return;
+  // A killed process runs no destructors, so they must not change the disks.
+  const std::array disks{disk_.get(), &store_disk_};
+  for (SimulatedFileSystem* disk : disks) disk->fail_from_operation(0);
+  loop_->stop();
+  network_.get_streams().remove_process(config_.id);
+  engine_.reset();
+  archive_.reset();
+  link_threads_.reset();
+  loop_.reset();
+  for (SimulatedFileSystem* disk : disks) disk->clear_failures();
+}
+
+void SimulatedNode::receive_datagram(NodeId sender, Bytes datagram) {
+  if (!is_running() || queued_datagram_bytes_ > kSocketBufferBytes) return;
+  queued_datagram_bytes_ += datagram.size();
+  loop_->run_callback([this, sender, datagram = std::move(datagram)]() mutable {
+    queued_datagram_bytes_ -= datagram.size();
+    link_threads_->handle_datagrams(sender, datagram, datagram.size());
+  });
+}
+
+bool SimulatedNode::lists_problem(std::string_view kind, const std::string& subject) const {
+  const NodeSnapshot snapshot = get_engine().get_snapshot();
+  return std::ranges::any_of(snapshot.nodes.front().problems, [&](const ProblemGroup& group) {
+    return group.kind == kind && std::ranges::count(group.examples, subject, &Problem::subject) > 0;
+  });
+}
+
+void SimulatedNode::block_in_job(Duration duration) {
+  is_blocked_ = true;
+  loop_->pause();
+  context_.scheduler.run_for(duration);
+  loop_->resume();
+  is_blocked_ = false;
+}
+
+DiskSnapshot SimulatedNode::take_snapshot() const {
+  return {disk_->take_snapshot(config_.data_directory), catalog_file_.take_snapshot(), context_.get_time()};
+}
+
+void SimulatedNode::restore_snapshot(const DiskSnapshot& snapshot) {
+  disk_->restore_snapshot(snapshot.files, config_.data_directory);
+  catalog_file_ = snapshot.catalog.take_snapshot();
+}
+
+std::uint64_t SimulatedNode::count_inbox_bytes() const {
+  const Path inbox = config_.data_directory / "inbox";
+  std::set<Path> pulls;  // STREAM/SEQUENCE/NAME
+  disk_->visit_files(inbox, [&](const Path& path, const SparseBytes&) {
+    const Path key = path.lexically_relative(inbox);
+    pulls.insert(
+        std::accumulate(key.begin(), std::ranges::next(key.begin(), 3, key.end()), inbox, std::divides()));
+  });
+  std::uint64_t size_bytes = 0;
+  for (const Path& path : pulls) {
+    const FileStatus status = disk_->get_status(path).value();
+    size_bytes += status.is_directory ? TarPacker(*disk_, path).compute_size_bytes() : status.size_bytes;
+  }
+  return size_bytes;
+}
+
+void SimulatedNode::reload_cluster() {
+  knows_added_station_ = true;
+  if (!is_running()) return;
+  loop_->run_callback([this] {
+    cluster_.nodes = context_.cluster.nodes;
+    engine_->handle_cluster_change();
+  });
+}
+
+void SimulatedNode::set_maximum_store_delay(Duration delay) {
+  maximum_store_delay_ = delay;
+  if (loop_) loop_->set_maximum_store_delay(delay);
+}
+
+void SimulatedNode::set_clock_offset(Duration offset) {
+  clock_offset_ = offset;
+  if (loop_) loop_->set_wall_clock_offset(offset);
+}
+
+void SimulatedNode::set_maximum_work_delay(Duration delay) {
+  maximum_work_delay_ = delay;
+  if (loop_) loop_->set_maximum_work_delay(delay);
+}
+
+void SimulatedNode::send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) {
+  OBT_CHECK(batch.size() <= std::min(kMaximumBatchBytes, kMaximumBatchDatagrams * datagram_size));
+  for (std::size_t offset = 0; offset < batch.size(); offset += datagram_size) {
+    network_.send_datagram({config_.id, peer},
+                           batch.subspan(offset, std::min(datagram_size, batch.size() - offset)));
+  }
+}
+
+}  // namespace obt

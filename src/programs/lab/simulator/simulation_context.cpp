@@ -1,0 +1,52 @@
+#include "programs/lab/simulator/simulation_context.h"
+
+#include <spdlog/spdlog.h>
+
+#include "programs/lab/scenario_cluster.h"
+
+namespace obt {
+namespace {
+
+// A plan can name only the stations of the cluster file.
+SharedPlan create_initial_plan(std::vector<ScenarioContact> contacts,
+                               const std::optional<StationAddition>& addition) {
+  std::erase_if(contacts, [&](const ScenarioContact& contact) {
+    return addition && contact.station == addition->station;
+  });
+  return std::make_shared<ContactPlan>(0, create_plan_contacts(contacts, kSimulationEpoch));
+}
+
+}  // namespace
+
+SimulationContext::SimulationContext(const SimulationCase& simulation_case)
+    : settings(simulation_case),
+      scenario(expand_scenario(simulation_case)),
+      cluster(create_cluster_config(scenario, "/")),
+      initial_plan(create_initial_plan(scenario.plan, simulation_case.station_addition)),
+      random(compute_split_mix(scenario.seed, 1)) {
+  cluster.archive = {.store = "/archive"};  // Also for a scenario that names S3.
+  observation.origin = kSimulationEpoch;
+  observation.maximum_detection_delay = 0s;
+  observation.has_all_faults = simulation_case.drain_passes && !simulation_case.packet_filter;
+  observation.transfers.resize(scenario.transfers.size());
+}
+
+std::optional<std::size_t> SimulationContext::find_row_index(const TransferId& id) const {
+  const auto entry = row_indexes.find(id);
+  return entry == row_indexes.end() ? std::nullopt : std::optional(entry->second);
+}
+
+ObservedFault& SimulationContext::record_fault(FaultType type, NodeId node,
+                                               std::optional<Duration> duration) {
+  progress_time = std::max(progress_time, get_time() + duration.value_or(0s));
+  return observation.faults.emplace_back(
+      ObservedFault{type, node, get_time(), duration ? get_time() + *duration : kUnlimitedDuration});
+}
+
+void SimulationContext::add_violation(Promise promise, std::optional<std::size_t> row_index,
+                                      std::string message) {
+  violations.push_back({promise, get_time(), row_index, std::move(message)});
+  spdlog::error("VIOLATION {}", format_violation(violations.back()));
+}
+
+}  // namespace obt

@@ -1,0 +1,76 @@
+// The cost of an allocation, updated incrementally: the expected waits, missed uplink targets, antenna time
+// and changed bookings, less a reward for uplink capacity. The reward is logarithmic, which shares the
+// uplinks fairly.
+#pragma once
+
+#include "programs/planning/search/allocation.h"
+#include "programs/planning/search/wait_estimator.h"
+
+namespace obt {
+
+struct SearchPush {
+  std::uint32_t node = 0;
+  Seconds time = 0;
+  Seconds nominal_time = 0;
+  Seconds spread = 0;
+  Seconds maximum_shift = 0;  // From the nominal time, if the job follows advice.
+  float size_bytes = 0;
+  float carried_bytes = 0;  // Left by the previous push.
+  WaitEstimate estimate;
+};
+
+class Objective {
+ public:
+  Objective(const SchedulingProblem& problem, const SearchOptions& options, const SearchModel& model,
+            const Allocation& allocation);
+
+  std::span<const SearchPush> get_pushes() const { return pushes_; }  // By node, then by time.
+  std::uint64_t get_step_count() const { return estimator_.get_step_count(); }
+
+  // Each returns the increase in cost. Commit or roll back before the next call.
+  double evaluate_changes(std::span<const AssignmentChange> changes);
+  double evaluate_push_time(std::size_t push_index, Seconds time);  // Infinity if that time is not allowed.
+  void commit_changes();
+  void roll_back_changes();
+
+ private:
+  struct TargetState {
+    Seconds time = 0;
+    double missing_bytes = 0;  // Negative if the contacts before `time` carry more than the target.
+    double cost_per_byte = 0;
+  };
+  struct NodeState {
+    std::uint32_t first_push = 0;
+    std::uint32_t end_push = 0;
+    double push_interval_seconds = 0;
+    double uplink_bytes = 0;
+    double uplink_demand_bytes = 0;
+    double uplink_offset_bytes = 0;  // Keeps the logarithm finite.
+    std::vector<TargetState> targets;
+  };
+  struct NodeChange {
+    std::uint32_t node = 0;
+    Window window;
+    double uplink_bytes = 0;
+  };
+
+  void add_node(const Traffic& traffic, Duration advice_window);
+  void add_targets(std::uint32_t node, const Traffic& traffic, double capacity_margin);
+  double evaluate_targets(const SearchPass& pass, Window before, Window after);
+  double evaluate_uplink(const NodeChange& change) const;
+  double evaluate_waits(std::uint32_t node, Window changed_window);
+  double update_estimates(const NodeState& node, std::uint32_t first_push, Seconds last_changed_time);
+  double compute_spacing_cost(std::size_t push_index) const;
+
+  const SearchModel& model_;
+  const Allocation& allocation_;
+  WaitEstimator estimator_;
+  double uplink_reward_;
+  std::vector<NodeState> nodes_;
+  std::vector<SearchPush> pushes_;
+  std::vector<NodeChange> node_changes_;
+  std::vector<std::pair<std::size_t, SearchPush>> replaced_pushes_;
+  std::vector<std::pair<TargetState*, double>> replaced_targets_;  // With their previous missing_bytes.
+};
+
+}  // namespace obt

@@ -1,1 +1,0 @@
-add_layer(publication LAYERS order shards store)

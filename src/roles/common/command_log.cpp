@@ -1,0 +1,179 @@
+#include "roles/common/command_log.h"
+
+#include <ranges>
+
+#include "base/core/retried_job.h"
+#include "custody/store/node_records.h"
+
+namespace obt {
+namespace {
+
+constexpr const char* kLogKey = "logs/commands";
+constexpr Duration kPollInterval = 2s;  // A partitioned gateway gets no notice of a new record.
+constexpr std::size_t kMaximumCommandsPerRecord = 256;
+constexpr std::string_view kStateRecord = "command_log";
+constexpr Duration kStoreDelay = 1s;
+
+// The effect of the records before `position`, so that a restart need not read them.
+struct StoredCommands {
+  LogPosition position;
+  std::vector<LoggedCommand> commands;
+
+  OBT_FIELDS(position, commands)
+};
+
+}  // namespace
+
+CommandLog::CommandLog(EventLoop& loop, RandomSource& random, ProblemRegistry& problems,
+                       CustodyStore& local_store, ObjectStore& store)
+    : loop_(loop),
+      random_(random),
+      problems_(problems),
+      local_store_(local_store),
+      follower_(loop, store, kLogKey, *this) {
+  const auto stored = read_node_record<StoredCommands>(local_store_, kStateRecord);
+  follower_.set_position(stored.position);
+  for (const LoggedCommand& command : stored.commands) apply_command(command);
+  poll_timer_.arm_after(kPollInterval);
+}
+
+void CommandLog::store_state() {
+  StoredCommands stored{follower_.get_position()};
+  for (const auto& [key, command] : transfer_commands_) stored.commands.push_back(command);
+  for (const auto& [name, command] : service_commands_) stored.commands.push_back(command);
+  put_node_record(local_store_, kStateRecord, stored);
+}
+
+void CommandLog::poll_log() {
+  follower_.schedule_read();
+  poll_timer_.arm_after(kPollInterval);
+}
+
+void CommandLog::submit_command(LoggedCommand command, EventLoop::Completion completion) {
+  command.nonce = random_.draw_value<std::uint64_t>();
+  queue_.push_back({std::move(command), std::move(completion), loop_.get_time()});
+  expiry_timer_.arm_after(kStoreTimeout);
+  follower_.schedule_proposal();
+}
+
+const LoggedCommand* CommandLog::find_command(const TransferId& id, CommandType type) const {
+  const auto command = transfer_commands_.find({id, type});
+  return command == transfer_commands_.end() ? nullptr : &command->second;
+}
+
+void CommandLog::erase_commands(const TransferId& id) {
+  transfer_commands_.erase(transfer_commands_.lower_bound({id, CommandType::kUnknown}),
+                           transfer_commands_.upper_bound({id, CommandType::kMaximum}));
+}
+
+const LoggedCommand* CommandLog::find_service_command(const std::string& node_name, NodeId node) const {
+  const LoggedCommand* newest = nullptr;
+  for (const auto& [key, command] : service_commands_) {
+    const bool is_match = command.node == kNoNode ? command.node_name == node_name : command.node == node;
+    if (is_match && (newest == nullptr || newest->service.version < command.service.version))
+      newest = &command;
+  }
+  return newest;
+}
+
+ServiceRecord CommandLog::get_service(const std::string& node_name, NodeId node) const {
+  const LoggedCommand* command = find_service_command(node_name, node);
+  ServiceRecord service = command == nullptr ? ServiceRecord() : command->service;
+  for (auto other = service_commands_.lower_bound({node_name, 0});
+       other != service_commands_.end() && other->first.first == node_name; ++other)
+    service.version = std::max(service.version, other->second.service.version);
+  return service;
+}
+
+std::optional<CommandRecord> CommandLog::propose_record() {
+  if (queue_.empty()) return std::nullopt;
+  CommandRecord record;
+  std::map<std::string, std::uint64_t> versions;
+  for (const QueuedCommand& queued : queue_ | std::views::take(kMaximumCommandsPerRecord)) {
+    LoggedCommand& command = record.commands.emplace_back(queued.command);
+    if (command.type != CommandType::kSetService) continue;
+    std::uint64_t& version =
+        versions.try_emplace(command.node_name, get_service(command.node_name, command.node).version)
+            .first->second;
+    if (command.service.version == 0) command.service.version = version + 1;
+    version = std::max(version, command.service.version);
+  }
+  return record;
+}
+
+void CommandLog::apply_records(const LogSegment<CommandRecord>& segment) {
+  progress_time_ = loop_.get_time();
+  last_error_.reset();
+  problems_.clear_problem(kStoreRequestFailed, kLogKey);
+  // apply_command() dequeues the commands that the restored store still has. The others are appended again.
+  if (segment.is_restarted) {
+    for (const auto& [key, command] : transfer_commands_) queue_.push_front({command});
+    for (const auto& [name, command] : service_commands_) queue_.push_front({command});
+  }
+  for (const CommandRecord& record : segment.records) {
+    for (const LoggedCommand& command : record.commands) apply_command(command);
+  }
+  if (!segment.records.empty()) store_timer_.arm_after(kStoreDelay);
+  if (!segment.is_at_end) return;
+  if (!changed_ids_.empty()) transfer_observers.notify_observers(std::exchange(changed_ids_, {}));
+  for (const std::string& name : std::exchange(changed_names_, {})) service_observers.notify_observers(name);
+  if (segment.is_appended) append_observers.notify_observers(segment.records.front());
+  for (const EventLoop::Completion& completion : std::exchange(due_completions_, {}))
+    completion(std::nullopt);
+}
+
+void CommandLog::apply_command(const LoggedCommand& command) {
+  std::erase_if(queue_, [&](const QueuedCommand& queued) {
+    if (queued.command.nonce != command.nonce) return false;
+    if (queued.completion) due_completions_.push_back(queued.completion);
+    return true;
+  });
+  if (command.type == CommandType::kSetService) {
+    const LoggedCommand* previous = find_service_command(command.node_name, command.node);
+    if (previous != nullptr && command.service.version <= previous->service.version) return;
+    service_commands_[{command.node_name, command.node}] = command;
+    changed_names_.insert(command.node_name);
+  } else if (command.type == CommandType::kConfirmPriority) {
+    const LoggedCommand* pending = find_command(command.id, CommandType::kSetPriority);
+    if (pending != nullptr ? pending->nonce != command.confirmed_nonce
+                           : find_command(command.id, command.type) != nullptr)
+      return;
+    transfer_commands_.erase({command.id, CommandType::kSetPriority});
+    // A restored log repeats earlier confirmations, and lacks the later ones.
+    LoggedCommand& newest = transfer_commands_[{command.id, command.type}];
+    if (command.confirmed_revision >= newest.confirmed_revision) newest = command;
+    changed_ids_.push_back(command.id);
+  } else if (command.type != CommandType::kUnknown) {
+    transfer_commands_[{command.id, command.type}] = command;
+    changed_ids_.push_back(command.id);
+  }
+}
+
+void CommandLog::handle_store_error(const Error& error, const std::optional<CommandRecord>&) {
+  last_error_ = error;
+  if (loop_.get_time() - progress_time_ < kStoreTimeout) return;
+  problems_.report_problem(kStoreRequestFailed,
+                           {.subject = kLogKey,
+                            .message = fmt::format("cannot read or record commands: {}", error.what()),
+                            .remedy = RetryOptions().remedy});
+}
+
+void CommandLog::expire_commands() {
+  std::vector<EventLoop::Completion> completions;
+  std::erase_if(queue_, [&](const QueuedCommand& queued) {
+    if (!queued.completion) return false;
+    const MonotonicTime expiry = std::max(queued.submission_time, progress_time_) + kStoreTimeout;
+    const bool is_expired = expiry <= loop_.get_time();
+    is_expired ? completions.push_back(queued.completion) : expiry_timer_.arm_at(expiry);
+    return is_expired;
+  });
+  for (const EventLoop::Completion& completion : completions) {
+    completion(
+        Error(ErrorCode::kUnavailable,
+              "the archive's store has not confirmed the command within {} s ({}), so it may or may not take "
+              "effect; repeat it",
+              to_seconds(kStoreTimeout), last_error_ ? last_error_->what() : "no reply"));
+  }
+}
+
+}  // namespace obt

@@ -1,0 +1,45 @@
+// The control messages that carry commands to orbital nodes. docs/custody.md describes their use.
+#pragma once
+
+#include "archive/status/messages.h"
+
+namespace obt {
+
+inline constexpr std::size_t kMaximumCommandsPerMessage = 64;
+
+// An operator's requests for one transfer.
+struct TransferCommand {
+  Manifest manifest;
+  bool is_abandonment_requested = false;
+  std::optional<std::int32_t> requested_priority;
+  std::optional<Reason> failure;      // Of a push.
+  std::optional<Reason> wait_reason;  // Why the gateway cannot publish a push until an operator acts.
+  std::string abandoned_by;
+  std::optional<AbandonedPrefix> abandoned_prefix;  // Of a pull.
+  std::uint64_t priority_nonce = 0;                 // Identifies the command that set requested_priority.
+
+  OBT_FIELDS(manifest, is_abandonment_requested, requested_priority, failure, wait_reason, abandoned_by,
+             abandoned_prefix, priority_nonce)
+};
+
+// From a gateway to an orbital node, or to another gateway.
+struct CommandList {
+  static constexpr MessageType kType = MessageType::kCommandList;
+  std::vector<TransferCommand> commands;
+  bool is_partial = false;  // Otherwise the list also withdraws the failures of the pushes that it omits.
+  bool is_logged =
+      false;  // The command log has a new record. Otherwise the receiving gateway logs `commands`.
+
+  OBT_FIELDS(commands, is_partial, is_logged)
+};
+
+// Between gateways: an operator has abandoned the predecessors of `id`.
+struct PredecessorAbandonment {
+  static constexpr MessageType kType = MessageType::kPredecessorAbandonment;
+  TransferId id;
+  bool is_logged = false;
+
+  OBT_FIELDS(id, is_logged)
+};
+
+}  // namespace obt

@@ -1,0 +1,70 @@
+#include "roles/common/transfer_factory.h"
+
+#include "base/security/api_tokens.h"
+#include "custody/store/node_records.h"
+#include "format/manifest/hash_chain.h"
+
+namespace obt {
+namespace {
+
+constexpr std::string_view kCountersRecord = "counters";
+// The nonce of a ground request with an idempotency key: a set bit, a counter of 15 bits, and the key's hash.
+constexpr std::uint64_t kKeyedNonceBit = std::uint64_t{1} << 63;
+constexpr int kKeyHashBytes = 6;
+
+}  // namespace
+
+TransferFactory::TransferFactory(NodeContext& context)
+    : context_(context),
+      counters_(read_node_record<Counters>(context.store, kCountersRecord)),
+      last_nonce_(context.random.draw_value<std::uint64_t>() / 4) {}
+
+Manifest TransferFactory::create_manifest(NodeId orbital_node, Direction direction,
+                                          const Submission& submission) {
+  validate_stream_name(submission.stream);
+  (direction == Direction::kPush ? validate_file_name : validate_object_name)(submission.name);
+  const TransferId id{to_dtn_time_ms(context_.get_wall_time()), ++last_nonce_};
+  const bool is_keyed_ground_request = orbital_node != context_.self && !submission.idempotency_key.empty();
+  return {.id = is_keyed_ground_request ? embed_key_hash({id.creation_ms, id.nonce << 8 * kKeyHashBytes},
+                                                         submission.idempotency_key)
+                                        : id,
+          .orbital_node = orbital_node,
+          .direction = direction,
+          .stream = submission.stream,
+          .name = submission.name,
+          .deadline = submission.deadline,
+          .if_infeasible = submission.if_infeasible,
+          .priority = submission.priority,
+          .prefix_bytes = submission.prefix_bytes,
+          .submitted_by = submission.token_name == kNodeTokenName ? "" : submission.token_name};
+}
+
+std::uint64_t TransferFactory::allocate_submission_index() {
+  ++counters_.last_submission_index;
+  put_node_record(context_.store, kCountersRecord, counters_);
+  return counters_.last_submission_index;
+}
+
+TransferId embed_key_hash(TransferId id, const std::string& idempotency_key) {
+  const Sha256Digest digest = compute_sha256(as_bytes(idempotency_key));
+  id.nonce >>= 8 * kKeyHashBytes;
+  for (const std::uint8_t byte : std::span(digest).first(kKeyHashBytes))
+    id.nonce = id.nonce << 8 | byte | kKeyedNonceBit;
+  return id;
+}
+
+std::string format_successor_key(const TransferId& id) { return "replaces/" + to_string(id); }
+
+std::string derive_ground_request_key(const Manifest& request) {
+  if ((request.id.nonce & kKeyedNonceBit) == 0) return "";
+  return fmt::format("ground/{}/{:x}", request.stream,
+                     request.id.nonce % (std::uint64_t{1} << 8 * kKeyHashBytes));
+}
+
+std::uint32_t select_segment_bytes(const NodeContext& context, NodeId orbital_node, Direction direction) {
+  const BitRate rate = estimate_planned_rate(context, orbital_node, direction);
+  if (rate < BitRate::from_mbps(100)) return kMinimumSegmentBytes;
+  return rate <= BitRate::from_mbps(300) ? kMaximumSegmentBytes / 2 : kMaximumSegmentBytes;
+}
+
+}  // namespace obt

@@ -1,0 +1,40 @@
+// Turns a user's submission into the id and the manifest of a new transfer.
+#pragma once
+
+#include "archive/status/submission.h"
+#include "custody/messaging/planned_rate.h"
+
+namespace obt {
+
+class TransferFactory {
+ public:
+  explicit TransferFactory(NodeContext& context);
+
+  // Validates the names. The manifest is unsigned and has neither content nor a predecessor.
+  Manifest create_manifest(NodeId orbital_node, Direction direction, const Submission& submission);
+  std::uint64_t allocate_submission_index();
+
+ private:
+  struct Counters {
+    std::uint64_t last_submission_index = 0;
+    OBT_FIELDS(kRetiredField<TransferId>, last_submission_index)
+  };
+
+  NodeContext& context_;
+  Counters counters_;
+  std::uint64_t last_nonce_;  // It starts at a random value, so that a rollback repeats no id.
+};
+
+// Smaller segments waste less of a slow link at a cutoff, and larger ones spend less on headers.
+std::uint32_t select_segment_bytes(const NodeContext& context, NodeId orbital_node, Direction direction);
+
+// Equal for the ground requests of one stream with one idempotency key. Empty for a request without a key.
+std::string derive_ground_request_key(const Manifest& request);
+
+// Replaces the key's hash in the id of a keyed ground request.
+TransferId embed_key_hash(TransferId id, const std::string& idempotency_key);
+
+// The ground requests of one key form a list. This is the key of the one after `id`.
+std::string format_successor_key(const TransferId& id);
+
+}  // namespace obt

@@ -1,0 +1,109 @@
+#include "roles/common/transfer_registry.h"
+
+#include "custody/store/node_records.h"
+
+namespace obt {
+namespace {
+
+// Replaces every other revision, also one issued before a rollback and a clock step.
+constexpr std::uint64_t kFinalRevision = std::uint64_t{1} << 48;
+constexpr std::string_view kFingerprintRecord = "signing_key_fingerprint";
+
+}  // namespace
+
+TransferRegistry::TransferRegistry(NodeContext& context, PeerTable& peers, Ledger& ledger,
+                                   ClaimTracker& claims, StatusPublisher& statuses,
+                                   TransferSchedule& schedule)
+    : context_(context),
+      ledger_(ledger),
+      statuses_(statuses),
+      schedule_(schedule),
+      key_fingerprint_(read_node_record<Signature>(context.store, kFingerprintRecord)) {
+  // A payload whose record was lost belongs to no transfer.
+  for (CustodyEntry* entry : ledger_.list_entries(context_.self)) {
+    if (!entry->manifest) ledger_.release_entry(*entry);
+  }
+  renew_signatures();
+  peers.contact_observers.add_observer([this](NodeId, ContactState) { renew_signatures(); });
+  claims.signal_observers.add_observer([this](NodeId, const CustodySignal& signal) {
+    renew_signatures();
+    for (const Holding& holding : signal.holdings) supersede_lost_revision(holding);
+  });
+}
+
+// After a rollback, the ground may hold a higher revision of a pull's request, which names another payload or
+// priority.
+void TransferRegistry::supersede_lost_revision(const Holding& holding) {
+  CustodyEntry* entry = ledger_.find_entry(holding.id);
+  if (entry != nullptr && entry->direction == Direction::kPull && entry->manifest &&
+      holding.manifest_revision > entry->manifest->revision && holding.manifest_revision < kFinalRevision - 1)
+    revise_manifest(*entry, [&](Manifest& manifest) { manifest.revision = holding.manifest_revision; });
+}
+
+// The ground rejects a manifest whose key was retired or replaced, and the user may have deleted the source.
+void TransferRegistry::renew_signatures() {
+  const std::uint64_t generation = context_.keys.get_generation();
+  if (std::exchange(key_generation_, generation) == generation) return;
+  // Ed25519 signatures are deterministic.
+  const Signature fingerprint = context_.keys.sign_message(as_bytes(kFingerprintRecord));
+  if (std::exchange(key_fingerprint_, fingerprint) == fingerprint) return;
+  for (CustodyEntry* entry : ledger_.list_entries(context_.self)) revise_manifest(*entry, [](Manifest&) {});
+  put_node_record(context_.store, kFingerprintRecord, fingerprint);
+}
+
+Manifest TransferRegistry::create_manifest(Direction direction, const Submission& submission) {
+  if (ledger_.get_entries().size() >= kMaximumEntryCount) {
+    throw Error(ErrorCode::kUnavailable, "this node has reached its limit of {} pending transfers",
+                kMaximumEntryCount);
+  }
+  return factory_.create_manifest(context_.self, direction, submission);
+}
+
+CustodyEntry& TransferRegistry::register_transfer(Manifest manifest, const std::string& idempotency_key) {
+  sign_manifest(manifest, context_.self, context_.keys);
+  CustodyEntry& entry = *ledger_.ensure_entry(manifest.id, manifest.orbital_node, manifest.direction);
+  entry.idempotency_key = idempotency_key;
+  entry.submission_index = factory_.allocate_submission_index();
+
+  ledger_.merge_manifest(entry, manifest);
+  schedule_.add_entry(entry);
+  registration_observers.notify_observers(entry);
+  ledger_.commit_manifest(entry);
+  return entry;
+}
+
+void TransferRegistry::record_abandoning_token(CustodyEntry& entry, const std::string& token_name) {
+  if (!token_name.empty() && entry.manifest->abandoned_by.empty())
+    revise_manifest(entry, [&](Manifest& manifest) { manifest.abandoned_by = token_name; });
+}
+
+void TransferRegistry::revise_manifest(CustodyEntry& entry, const std::function<void(Manifest&)>& change) {
+  Manifest manifest = *entry.manifest;
+  change(manifest);
+  // The transfer's age keeps revisions ascending after a rollback.
+  const std::uint64_t age_ms =
+      subtract_saturating(to_dtn_time_ms(context_.get_wall_time()), entry.id.creation_ms);
+  manifest.revision = std::max(manifest.revision + 1, is_final(manifest.state) ? kFinalRevision : age_ms);
+  sign_manifest(manifest, context_.self, context_.keys);
+  ledger_.merge_manifest(entry, manifest);
+  // A final manifest must share a commit with the final status and the removal of the payload, and no other
+  // node may learn of it before that commit.
+  if (is_final(manifest.state)) return ledger_.commit_manifest(entry);
+  ledger_.commit_changes([] {});
+}
+
+void TransferRegistry::move_to_end(CustodyEntry& entry) {
+  entry.submission_index = factory_.allocate_submission_index();
+  ledger_.save_entry(entry);
+}
+
+TransferId TransferRegistry::record_refusal(const Manifest& manifest, Reason reason,
+                                            DeadlineStatus deadline_status) {
+  TransferStatus status = describe_manifest(manifest);
+  status.state = TransferState::kRefused;
+  status.reason = std::move(reason);
+  status.deadline_status = deadline_status;
+  return statuses_.publish_refusal(std::move(status));
+}
+
+}  // namespace obt

@@ -1,0 +1,244 @@
+#include "roles/gateway/gateway_role.h"
+
+#include "format/content/payload/byte_codecs.h"
+#include "roles/gateway/pull/shard_check_responder.h"
+#include "roles/station/push/survey_responder.h"
+
+namespace obt {
+
+GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
+    : agent_(services.agent),
+      catalog_(services.catalog),
+      storage_monitor_(services.storage_monitor),
+      archive_monitor_(*services.archive_monitor),
+      encoder_(agent_.context.loop, *archive.get_object_store(), services.encoder_thread_count),
+      payloads_(agent_.context, agent_.peers, agent_.ledger, catalog_, archive.get_object_store(), encoder_),
+      shards_(agent_.context, agent_.ledger, replies_, archive, catalog_, payloads_),
+      sources_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.claims, agent_.auditor,
+               catalog_, services.passes),
+      command_log_(agent_.context.loop, agent_.context.random, agent_.context.problems, agent_.context.store,
+                   *archive.get_object_store()),
+      decommissions_(agent_.context, agent_.peers, agent_.router, command_log_, *archive.get_object_store()),
+      vanished_files_(agent_.context.loop, agent_.context.problems, {catalog_, archive.get_object_store()},
+                      agent_.context.cluster.get_node(agent_.context.self).name),
+      publication_(services.get_publisher_environment(), archive, agent_.context, agent_.peers, agent_.ledger,
+                   catalog_, statuses_, failures_, survey_, decommissions_, archive_monitor_),
+      reconciler_(agent_.context, agent_.router, archive_monitor_, publication_.get_recovery(),
+                  publication_.get_indexer(), catalog_, archive.get_object_store(),
+                  publication_.get_publisher()),
+      recovered_files_(agent_.context, archive.get_object_store()),
+      bases_(agent_, catalog_, archive.get_object_store(), encoder_, statuses_, failures_, decommissions_,
+             std::bind_front(&ChainService::is_history_known, &chains_),
+             std::bind_front(&GatewayRole::is_catalog_current, this),
+             std::bind_front(&GatewayRole::may_collect_bases, this)),
+      spill_cleaner_(agent_.context, agent_.peers, catalog_, *archive.get_object_store(),
+                     std::bind_front(&GatewayRole::is_catalog_current, this)),
+      pulls_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
+             sources_, shards_, command_log_,
+             [this](NodeId node, const BootId& boot_id) {
+               return chains_.is_history_known(node, boot_id) ? std::nullopt
+                                                              : std::optional(chains_.explain_wait(node));
+             }),
+      recompressor_(agent_.context, agent_.peers, *archive.get_object_store(),
+                    services.encoder_thread_count > 0 ? count_bzip3_threads() : 0,
+                    std::bind_front(&GatewayRole::is_catalog_current, this)),
+      commands_(agent_.context.loop, agent_.peers, agent_.router, agent_.ledger, sources_, statuses_,
+                std::bind_front(&FailureDetector::find_failure, &failures_),
+                std::bind_front(&PullSource::find_abandoned_prefix, &pulls_)),
+      mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, storage_monitor_, agent_.claims,
+              agent_.auditor, catalog_, statuses_, sources_, agent_.signals) {
+  agent_.ledger.subscribe(kSendEvents, std::bind_front(&GatewayRole::offer_to_owner, this));
+  topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
+  agent_.peers.ownership_observers.add_observer([this] { owner_scan_.start(); });
+  connect_commands();
+  services.receipts.receipt_observers.add_observer(
+      std::bind_front(&Publisher::read_up_to, &publication_.get_publisher()));
+  services.receipts.recovery_observers.add_observer(
+      std::bind_front(&PublicationDriver::handle_recovery, &publication_));
+  connect_pushes();
+  connect_pulls();
+  serve_shard_checks(agent_.context, agent_.router, archive);
+}
+
+void GatewayRole::connect_commands() {
+  mirror_.pending_observers.add_observer(std::bind_front(&CommandExecutor::apply_commands, &executor_));
+  executor_.predecessor_observers.add_observer([this](CustodyEntry& entry) {
+    entry.direction == Direction::kPush ? publication_.abandon_predecessors(entry)
+                                        : pulls_.abandon_predecessors(entry);
+  });
+  decommissions_.change_observers.add_observer([this] { agent_.signals.broadcast_status(); });
+  decommissions_.change_observers.add_observer([this] { pulls_.handle_decommission_change(); });
+}
+
+void GatewayRole::connect_pushes() {
+  statuses_.final_observers.add_observer(
+      [this](const TransferStatus& status) { spill_cleaner_.handle_outcome(status.id); });
+  statuses_.issue_receipt = [this](const TransferStatus& status) -> std::optional<Receipt> {
+    const NodeId node = status.orbital_node;
+    if (!publication_.may_release_transfer(status.direction, node)) return std::nullopt;
+    return archive_monitor_.get_receipt(
+        status.direction == Direction::kPull && agent_.context.is_orbital(node)
+            ? pulls_.get_log_key(node)
+            : format_log_key(status.direction, agent_.context.get_name(node)));
+  };
+  sources_.report_observers.add_observer([this](NodeId node) {
+    // A restated outcome passes every chain before the head, so the running one must be linked first.
+    if (chains_.is_history_known(node, sources_.get_boot_id(node))) reconciler_.handle_report(node);
+  });
+  serve_survey_queries(agent_.context, agent_.router, agent_.ledger);
+  sources_.knowledge_observers.add_observer(
+      [this](const CustodyEntry& entry) { statuses_.schedule_update(entry.id); });
+  agent_.receiver.invalid_signature_observers.add_observer(
+      std::bind_front(&FailureDetector::record_invalid_signature, &failures_));
+  failures_.change_observers.add_observer(std::bind_front(&CommandDispatcher::update_command, &commands_));
+  publication_.blockage_observers.add_observer(
+      std::bind_front(&CommandDispatcher::set_wait_reason, &commands_));
+  publication_.corruption_observers.add_observer([this](const CustodyEntry& entry) {
+    for (const auto& [peer, progress] : entry.peers) agent_.signals.schedule_signal(peer, entry.id);
+  });
+  publication_.outcome_observers.add_observer([this](const PublicationOutcome& outcome) {
+    if (outcome.state == TransferState::kRecovered) recovered_files_.schedule_listing();
+  });
+  publication_.outcome_observers.add_observer(
+      [this](const PublicationOutcome& outcome) { bases_.handle_outcome(outcome); });
+  publication_.missing_base_observers.add_observer(
+      std::bind_front(&GatewayBases::handle_missing_base, &bases_));
+  sources_.report_observers.add_observer(std::bind_front(&GatewayBases::send_requests, &bases_));
+}
+
+void GatewayRole::connect_pulls() {
+  pulls_.log_end_observers.add_observer([this](NodeId orbital_node) {
+    for (const NodeId peer : agent_.peers.get_open_peers()) {
+      for (const DemandItem& item : demands_.list_items(peer, orbital_node)) {
+        if (const CustodyEntry* entry = agent_.ledger.find_entry(item.id))
+          agent_.flows.get_flow(peer).offer_entry(*entry);
+      }
+    }
+  });
+  chains_.history_observers.add_observer(std::bind_front(&PullSource::resume_requests, &pulls_));
+  sources_.knowledge_observers.add_observer([this](const CustodyEntry& entry) {
+    if (entry.direction == Direction::kPull) agent_.ledger.raise_event(entry, EntryEvent::kRequestChanged);
+  });
+  sources_.report_observers.add_observer([this](NodeId orbital_node) {
+    pulls_.handle_report(orbital_node, sources_.get_boot_id(orbital_node));
+  });
+  agent_.router.add_handler<Demand>([this](const MessageOrigin& origin, const Demand& demand) {
+    if (origin.path != MessagePath::kDirect || !agent_.context.is_station(origin.node)) return;
+    demands_.set_demand(origin.node, demand);
+    pulls_.handle_demand(demand);
+  });
+  agent_.router.add_handler<FinalNotice>([this](const MessageOrigin& origin, const FinalNotice& notice) {
+    const CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
+    if (entry != nullptr && entry->direction == Direction::kPull)
+      return pulls_.handle_final_notice(origin.node, *entry, notice);
+    if (origin.node == notice.orbital_node) pulls_.correct_outcome(notice);
+    if (const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
+        status && status->direction == Direction::kPull && !is_final(status->state) &&
+        agent_.context.is_gateway(origin.node) && is_final(notice.state))
+      return pulls_.finalize_mirrored_pull(status->orbital_node, notice);
+    log_refresher_.handle_final_notice(origin, notice);
+    publication_.handle_final_notice(origin, notice);
+  });
+  archive_monitor_.epoch_observers.add_observer([this] { pulls_.read_logs(); });
+  archive_monitor_.epoch_observers.add_observer([this] { shard_indexer_.repeat_indexing(); });
+  archive_monitor_.epoch_observers.add_observer([this] { spill_cleaner_.schedule_cleanup(); });
+  archive_monitor_.obstacle_observers.add_observer([this] {
+    statuses_.schedule_updates();
+    if (!archive_monitor_.get_obstacle()) pulls_.read_logs();  // Other gateways have appended meanwhile.
+  });
+}
+
+void GatewayRole::submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
+                              ErrorCallback error_callback) {
+  if (!agent_.context.is_orbital(orbital_node)) {
+    throw Error(ErrorCode::kInvalidArgument, "{} is not an orbital node",
+                agent_.context.get_name(orbital_node));
+  }
+  Manifest request = factory_.create_manifest(orbital_node, Direction::kPull, submission);
+  pulls_.submit_ground_request(std::move(request), submission, std::move(callback),
+                               std::move(error_callback));
+}
+
+void GatewayRole::abandon_transfer(const Abandonment& request, StatusCallback callback,
+                                   ErrorCallback error_callback) {
+  executor_.submit_command(
+      {.type = CommandType::kAbandon, .id = request.id, .token_name = request.token_name},
+      std::move(callback), std::move(error_callback));
+}
+
+void GatewayRole::abandon_predecessors(const Abandonment& request, StatusCallback callback,
+                                       ErrorCallback error_callback) {
+  executor_.submit_command({.type = CommandType::kAbandonPredecessors,
+                            .id = request.id,
+                            .token_name = request.token_name,
+                            .last_ticket_number = pulls_.find_last_ticket_number(request.id)},
+                           std::move(callback), std::move(error_callback));
+}
+
+void GatewayRole::set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
+                               ErrorCallback error_callback) {
+  executor_.submit_command({CommandType::kSetPriority, id, priority}, std::move(callback),
+                           std::move(error_callback));
+}
+
+void GatewayRole::complete_status(NodeId peer, PeerStatus& status) const {
+  if (!agent_.context.is_station(peer)) return;
+  status.service = command_log_.get_service(agent_.context.get_name(peer), peer);
+  std::ranges::copy(eta_corrector_.get_unreachable_stations(),
+                    std::back_inserter(status.unreachable_stations));
+  status.decommissions = decommissions_.list_notices();
+}
+
+std::vector<NodeSummary> GatewayRole::list_summaries() const {
+  std::vector<NodeSummary> summaries = sources_.list_summaries();
+  summaries.insert(summaries.begin(), storage_monitor_.summarize_node());
+  return summaries;
+}
+
+// A full store or disk ends can_publish(). Removing obsolete bases frees the store, and a disk that it
+// shares.
+bool GatewayRole::may_collect_bases() const {
+  if (is_catalog_current()) return true;
+  if (agent_.peers.has_failed_disk(agent_.context.self) || is_catching_up()) return false;
+  if (const auto& obstacle = archive_monitor_.get_obstacle()) return obstacle->is_store_full;
+  const CustodyStore& store = agent_.context.store;
+  return is_disk_shared(store) && store.get_available_disk_bytes() < kMaximumSegmentBytes;
+}
+
+// A gateway that is not the owner forwards, like any custodian.
+void GatewayRole::offer_to_owner(const CustodyEntry& entry) {
+  const NodeId owner = get_gateway(entry.orbital_node);
+  if (agent_.peers.is_open(owner)) agent_.flows.get_flow(owner).offer_entry(entry);
+}
+
+const Manifest* GatewayRole::select_manifest(const CustodyEntry& entry, NodeId peer) const {
+  if (entry.direction == Direction::kPush && agent_.context.is_station(peer))
+    return replicator_.select_manifest(entry, peer);
+  if (peer != get_gateway(entry.orbital_node))
+    return may_serve_pull(entry) ? demands_.select_reply(entry, peer) : nullptr;
+  // The owner reads ground requests from the log. Only those of release 0.2.0 are signed, and may lack a
+  // ticket.
+  if (!entry.manifest || entry.manifest->signature == Signature{}) return nullptr;
+  return entry.get_progress(peer).claim.manifest_revision < entry.get_manifest_revision() ? &*entry.manifest
+                                                                                          : nullptr;
+}
+
+IntervalSet GatewayRole::select_ranges(const CustodyEntry& entry, NodeId peer) const {
+  if (entry.direction == Direction::kPull) {
+    const bool is_served = entry.find_content() != nullptr && !entry.is_abandonment_requested &&
+                           !shards_.find_read_failure(entry.id) && may_serve_pull(entry);
+    return is_served ? demands_.get_demanded_ranges(entry, peer) - entry.get_progress(peer).claim.ranges
+                     : IntervalSet();
+  }
+  if (agent_.context.is_station(peer)) return rebuilder_.select_ranges(entry, peer);
+  if (peer != get_gateway(entry.orbital_node)) return {};
+  return agent_.ledger.get_held_ranges(entry) - entry.get_progress(peer).claim.ranges;
+}
+
+bool GatewayRole::read_external_fragment(const CustodyEntry& entry, Range range,
+                                         const ReadCallback& callback) {
+  if (entry.direction == Direction::kPull) shards_.read_fragment(entry, range, callback);
+  return entry.direction == Direction::kPull;
+}
+
+}  // namespace obt

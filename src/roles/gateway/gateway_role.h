@@ -1,0 +1,171 @@
+// An archive node: the destination of pushes, the source of pulls, and the operator's view of the fleet.
+#pragma once
+
+#include "archive/files/vanished_file_monitor.h"
+#include "archive/publication/gateway_store.h"
+#include "archive/recovery/outcome_reconciler.h"
+#include "archive/status/eta_corrector.h"
+#include "archive/status/fleet_mirror.h"
+#include "roles/common/command_dispatcher.h"
+#include "roles/common/command_executor.h"
+#include "roles/common/pull/demand_table.h"
+#include "roles/common/transfer_factory.h"
+#include "roles/gateway/bases/gateway_bases.h"
+#include "roles/gateway/pull/deferred_shard_deletions.h"
+#include "roles/gateway/pull/provisional_pulls.h"
+#include "roles/gateway/pull/pull_source.h"
+#include "roles/gateway/pull/shard_collector.h"
+#include "roles/gateway/pull/shard_indexer.h"
+#include "roles/gateway/push/backlog_limiter.h"
+#include "roles/gateway/push/chain_service.h"
+#include "roles/gateway/push/log_refresher.h"
+#include "roles/gateway/push/recovered_files.h"
+#include "roles/gateway/push/spill_cleaner.h"
+#include "roles/node/node_role.h"
+#include "roles/station/push/copy_rebuilder.h"
+
+namespace obt {
+
+class GatewayRole final : public TransferEndpoint {
+ public:
+  GatewayRole(const RoleServices& services, Archive& archive);
+
+  void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
+                   ErrorCallback error_callback) override;
+  void abandon_transfer(const Abandonment& request, StatusCallback callback,
+                        ErrorCallback error_callback) override;
+  void abandon_predecessors(const Abandonment& request, StatusCallback callback,
+                            ErrorCallback error_callback) override;
+  SourceTracker& get_sources() { return sources_; }
+  const ShardCollector& get_shard_collector() const { return shard_collector_; }
+  DeferredShardDeletions& get_deferred_shard_deletions() { return deferred_shard_deletions_; }
+  void decommission_node(NodeId node, EventLoop::Completion completion) {
+    decommissions_.add_node(node, std::move(completion));
+  }
+  void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
+                    ErrorCallback error_callback) override;
+  PublicationDriver& get_publication() { return publication_; }
+  PullSource& get_pulls() { return pulls_; }
+  std::vector<NodeSummary> list_summaries() const override;
+  bool is_out_of_service(NodeId node) const override { return decommissions_.is_out_of_service(node); }
+  bool is_catching_up() const override { return publication_.is_catching_up() || !pulls_.has_read_logs(); }
+
+ private:
+  bool admit_manifest(const Manifest&) override { return true; }
+  bool admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range) override {
+    return backlog_limiter_.admit_fragment(peer, descriptor.id);
+  }
+  bool is_released(const TransferId& id) const override {
+    if (!can_release_copies(catalog_, id)) return false;
+    const TransferStatus status = *catalog_.find_status(id);
+    return status.direction == Direction::kPull ||
+           publication_.may_release_transfer(status.direction, status.orbital_node);
+  }
+  std::uint64_t get_credit_bytes(NodeId) const override {
+    return backlog_limiter_.is_rejecting_all_pushes() ? 0 : compute_gateway_credit(agent_.context.store);
+  }
+  void complete_status(NodeId peer, PeerStatus& status) const override;
+  void complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const override {
+    rebuilder_.complete_claim(entry, recipient, claim);
+  }
+  bool is_decommissioned(NodeId node) const override { return decommissions_.is_decommissioned(node); }
+  const Manifest* select_manifest(const CustodyEntry& entry, NodeId peer) const override;
+  IntervalSet select_ranges(const CustodyEntry& entry, NodeId peer) const override;
+  SendRank get_rank(const CustodyEntry& entry, NodeId peer) const override {
+    // A pull may be needed in a pass, whereas a push has already reached a gateway.
+    return {entry.direction == Direction::kPull ? demands_.get_rank(entry, peer) : INT64_MAX - 1};
+  }
+  NodeId get_gateway(NodeId orbital_node) const { return agent_.peers.select_gateway(orbital_node); }
+  bool read_external_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback) override;
+
+  bool is_catalog_current() const {
+    return agent_.peers.can_publish(agent_.context.self) && !is_catching_up();
+  }
+  bool may_collect_bases() const;
+  bool may_serve_pull(const CustodyEntry& entry) const {
+    return pulls_.may_serve_pulls(entry.orbital_node) && !shards_.is_provisional(entry.id);
+  }
+  void offer_to_owner(const CustodyEntry& entry);
+  void connect_pushes();
+  void connect_pulls();
+  void connect_commands();
+
+  // In gateway_status.cpp.
+  void describe_transfer(const CustodyEntry& entry, TransferStatus& status) const;
+  void describe_push(const CustodyEntry& entry, TransferStatus& status) const;
+  std::optional<Reason> explain_obstacle(const CustodyEntry& entry, const Obstacle& obstacle) const;
+
+  CustodyAgent& agent_;
+  Catalog& catalog_;
+  const StorageMonitor& storage_monitor_;
+  ArchiveMonitor& archive_monitor_;
+  ReplyTable replies_{agent_.context, agent_.ledger, agent_.receiver};
+  StatusPublisher statuses_{agent_.context, agent_.router,
+                            agent_.ledger,  agent_.signals,
+                            catalog_,       std::bind_front(&GatewayRole::describe_transfer, this)};
+  GroundTopology topology_{agent_.context, *agent_.link, agent_.peers, agent_.ledger};
+  Replicator replicator_{agent_.context, *agent_.link,  agent_.peers,
+                         agent_.router,  agent_.ledger, agent_.flows};
+  CopyRebuilder rebuilder_{agent_.context, agent_.peers, agent_.ledger,
+                           agent_.auditor, topology_,    replicator_};
+  TransferFactory factory_{agent_.context};
+  DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
+  EncodingQueue encoder_;
+  PayloadPlanner payloads_;
+  ShardServer shards_;
+  SourceTracker sources_;
+  CommandLog command_log_;
+  DecommissionList decommissions_;
+  FailureDetector failures_{
+      agent_.context, agent_.peers, agent_.ledger,  agent_.claims,
+      agent_.auditor, sources_,     decommissions_, [this] { return is_catalog_current(); }};
+  GroundSurvey survey_{agent_.context, agent_.peers,    agent_.router,
+                       agent_.ledger,  agent_.receiver, decommissions_};
+  VanishedFileMonitor vanished_files_;
+  PublicationDriver publication_;
+  BacklogLimiter backlog_limiter_{agent_.context, agent_.peers, agent_.ledger, sources_,
+                                  publication_.get_publisher()};
+  OutcomeReconciler reconciler_;
+  LogRefresher log_refresher_{agent_.context,
+                              agent_.peers,
+                              agent_.ledger,
+                              agent_.signals,
+                              agent_.claims,
+                              catalog_,
+                              publication_.get_publisher()};
+  ChainService chains_{agent_.context, agent_.router, agent_.ledger, statuses_,
+                       decommissions_, survey_,       publication_};
+  RecoveredFiles recovered_files_;
+  GatewayBases bases_;
+  SpillCleaner spill_cleaner_;
+  PullSource pulls_;
+  ShardRecompressor recompressor_;
+  ProvisionalPulls provisional_pulls_{
+      agent_.context, agent_.ledger, sources_,
+      shards_,        recompressor_, std::bind_front(&PullSource::finalize_content, &pulls_)};
+  DeferredShardDeletions deferred_shard_deletions_{agent_.context.loop, agent_.context.problems,
+                                                   agent_.context.store, shards_.get_object_store()};
+  ShardIndexer shard_indexer_{agent_.context, shards_.get_object_store(),
+                              std::bind_front(&GatewayRole::is_catalog_current, this)};
+  ShardCollector shard_collector_{agent_.context,
+                                  agent_.peers,
+                                  agent_.ledger,
+                                  catalog_,
+                                  sources_,
+                                  pulls_,
+                                  payloads_,
+                                  shards_.get_object_store(),
+                                  [this] { return is_catching_up(); },
+                                  std::bind_front(&OutcomeReconciler::find_wait_reason, &reconciler_)};
+  CommandExecutor executor_{agent_.peers, agent_.router, agent_.ledger, catalog_, statuses_, command_log_};
+  CommandDispatcher commands_;
+  FleetMirror mirror_;
+  EtaCorrector eta_corrector_{agent_.context, agent_.peers, [this] {
+                                statuses_.schedule_updates();
+                                agent_.signals.broadcast_status();
+                              }};
+  LedgerScan owner_scan_{agent_.context.loop, agent_.ledger,
+                         std::bind_front(&GatewayRole::offer_to_owner, this)};
+};
+
+}  // namespace obt

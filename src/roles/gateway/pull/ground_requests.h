@@ -1,0 +1,67 @@
+// The pulls that users have requested at this gateway for one orbital node, until the log has them.
+#pragma once
+
+#include <deque>
+
+#include "archive/status/status_publisher.h"
+#include "roles/gateway/pull/pull_log.h"
+
+namespace obt {
+
+// Every request is answered once the store has made no progress for kStoreTimeout.
+class GroundRequests {
+ public:
+  // Returns a pull that the gateway lists in the stream, and that has no ticket.
+  using PullFinder = std::function<std::optional<TransferId>(const std::string& stream)>;
+
+  GroundRequests(EventLoop& loop, StatusPublisher& statuses, const Catalog& catalog)
+      : loop_(loop), statuses_(statuses), catalog_(catalog) {}
+
+  // The caller then schedules a read of the log.
+  void add_request(Manifest manifest, const Submission& submission, StatusCallback callback,
+                   ErrorCallback error_callback);
+  void begin_operation() { ++operation_count_; }
+  void record_log_end() { last_complete_operation_ = operation_count_; }
+  // The oldest requests, without numbers. It answers those that repeat a pull, and holds back those that
+  // would overtake one.
+  std::vector<IssuedTicket> propose_tickets(std::size_t limit, const PullFinder& find_unticketed_pull);
+  // Call it on the worker thread, just before the append. Throws if a proposed request has been refused
+  // since.
+  void begin_append() const;
+  bool accept_request(const TransferId& id);  // The log has it. Returns false for other ids.
+  void record_store_result(const std::optional<Error>& error);
+
+ private:
+  struct Request {
+    IssuedTicket ticket;
+    StatusCallback callback;
+    ErrorCallback error_callback;
+    MonotonicTime submission_time;
+    std::optional<Sha256Digest> shard_sha256;
+    std::uint64_t first_operation = 0;  // The first one that starts after the submission.
+    std::shared_ptr<bool> has_batch_failed;
+    std::string wait_reason;  // Set while it waits for an earlier pull.
+    bool is_proposed = false;
+    bool may_be_logged = false;  // By an earlier proposal.
+  };
+  enum class ProposalState { kOpen, kAppending, kWithdrawn };
+
+  std::optional<TransferStatus> find_repeated_pull(Request& request) const;
+  void expire_waiting_requests();
+  void expire_requests();
+  void reject_request(const Request& request, bool may_be_logged);
+
+  EventLoop& loop_;
+  StatusPublisher& statuses_;
+  const Catalog& catalog_;
+  std::uint64_t operation_count_ = 0;
+  std::uint64_t last_complete_operation_ = 0;  // It has reached the end of the log.
+  std::deque<Request> requests_;
+  mutable std::atomic<ProposalState> proposal_state_ = ProposalState::kOpen;
+  MonotonicTime progress_time_;  // Of the last store operation that succeeded.
+  std::optional<Error> last_error_;
+  Timer wait_timer_{loop_, [this] { expire_waiting_requests(); }};
+  Timer expiry_timer_{loop_, [this] { expire_requests(); }};
+};
+
+}  // namespace obt

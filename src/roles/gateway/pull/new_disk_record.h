@@ -1,0 +1,28 @@
+// Which orbital nodes a gateway has not heard since its disk was new. The store may have been restored with
+// that disk's loss, so those nodes may have pulls that no ground node knows.
+#pragma once
+
+#include "archive/status/source_tracker.h"
+
+namespace obt {
+
+class NewDiskRecord {
+ public:
+  NewDiskRecord(NodeContext& context, SourceTracker& sources);
+
+  WallTime get_creation_time() const { return state_.creation_time; }
+  NodeId find_unheard_node() const;  // kNoNode if each has been heard, removed or decommissioned.
+
+ private:
+  struct State {
+    WallTime creation_time;
+    std::vector<NodeId> unheard_nodes;
+
+    OBT_FIELDS(creation_time, unheard_nodes)
+  };
+
+  NodeContext& context_;
+  State state_;
+};
+
+}  // namespace obt

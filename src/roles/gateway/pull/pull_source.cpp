@@ -1,0 +1,500 @@
+#include "roles/gateway/pull/pull_source.h"
+
+#include "archive/recovery/messages.h"
+#include "custody/ledger/bundle_receiver.h"
+#include "custody/ledger/custody_policy.h"
+
+namespace obt {
+namespace {
+
+constexpr Duration kPollInterval = 5s;
+constexpr std::uint64_t kPollsPerFullPoll = 12;  // A full poll also covers idle nodes.
+constexpr Duration kReplyVerificationTime = 100ms;
+
+}  // namespace
+
+PullSource::NodePulls::NodePulls(PullSource& source, NodeId orbital_node)
+    : issuer(source.context_, source.ledger_, source.statuses_, source.catalog_, source.sources_,
+             source.shards_, source, source.locator_, orbital_node),
+      loss_detector(source.context_.loop, source.router_, source.catalog_, issuer.get_follower().get_log(),
+                    source.context_.store, orbital_node, source.context_.cluster) {}
+
+PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+                       ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog,
+                       const SourceTracker& sources, ShardServer& shards, CommandLog& commands,
+                       HistoryGate history_gate)
+    : context_(context),
+      peers_(peers),
+      router_(router),
+      ledger_(ledger),
+      auditor_(auditor),
+      statuses_(statuses),
+      catalog_(catalog),
+      sources_(sources),
+      shards_(shards),
+      commands_(commands),
+      history_gate_(std::move(history_gate)) {
+  restore_state();
+  ledger_.subscribe({EntryEvent::kManifestChanged, EntryEvent::kRequestChanged},
+                    std::bind_front(&PullSource::update_pull, this));
+  router_.add_handler<StalledPullList>(std::bind_front(&PullSource::handle_stalled_pulls, this));
+  router_.add_handler<InboxCheck>(std::bind_front(&PullSource::handle_inbox_check, this));
+  router_.add_handler<PullLogNotice>([this](const MessageOrigin& origin, const PullLogNotice& notice) {
+    if (context_.is_gateway(origin.node) && context_.is_orbital(notice.orbital_node))
+      get_node(notice.orbital_node).issuer.get_follower().schedule_read();
+  });
+  peers_.contact_observers.add_observer([this](NodeId peer, ContactState) {
+    if (context_.is_gateway(peer)) read_logs();
+  });
+  peers_.ownership_observers.add_observer([this] {
+    for (const auto& [orbital_node, node] : nodes_) resume_requests(orbital_node);
+  });
+  shards_.availability_observers.add_observer([this](const CustodyEntry& entry) {
+    statuses_.schedule_update(entry.id);
+    if (entry.manifest->signer != entry.orbital_node) bookings_.request_estimate(entry.orbital_node);
+    offers_.send_update(entry);
+  });
+  shards_.discovery_observers.add_observer([this](const CustodyEntry& entry) {
+    if (context_.is_orbital(entry.orbital_node)) finalize_content(entry);
+  });
+  commands.end_observers.add_observer([this] {
+    for (const auto& [orbital_node, node] : nodes_) handle_log_end(orbital_node);
+  });
+  offers_.sent_observers.add_observer(std::bind_front(&PullSource::confirm_offers, this));
+  poll_timer_.arm_after(kPollInterval);
+}
+
+PullSource::NodePulls& PullSource::get_node(NodeId orbital_node) {
+  return nodes_.try_emplace(orbital_node, *this, orbital_node).first->second;
+}
+
+void PullSource::restore_state() {
+  for (const NodeId orbital_node : context_.cluster.list_nodes(Role::kOrbital)) get_node(orbital_node);
+  context_.store.visit_records(RecordTable::kPull, [this](ByteView encoded_key, ByteView value) {
+    const auto key = decode_value<PullLogRecordKey>(encoded_key);
+    if (nodes_.contains(key.orbital_node))
+      get_node(key.orbital_node).issuer.restore_record(key.stream, value);
+  });
+  for (const auto& [id, entry] : ledger_.get_entries()) {
+    const std::uint64_t number = shards_.get_ticket_number(id);
+    if (number > 0 && nodes_.contains(entry.orbital_node))
+      get_node(entry.orbital_node).issuer.restore_ticket(entry, number);
+  }
+}
+
+void PullSource::submit_ground_request(Manifest request, const Submission& submission,
+                                       StatusCallback callback, ErrorCallback error_callback) {
+  if (ledger_.get_entries().size() >= kMaximumEntryCount) {
+    throw Error(ErrorCode::kUnavailable, "this node has reached its limit of {} pending transfers",
+                kMaximumEntryCount);
+  }
+  request.signer = context_.self;  // It travels only in the log and in offers, so it needs no signature.
+  TicketIssuer& issuer = get_node(request.orbital_node).issuer;
+  issuer.submit_ground_request(std::move(request), submission, std::move(callback),
+                               std::move(error_callback));
+}
+
+void PullSource::abandon_predecessors(const CustodyEntry& entry) {
+  NodePulls& node = get_node(entry.orbital_node);
+  const TicketBook& book = node.issuer.get_book();
+  const std::optional<Ticket> ticket = find_ticket(entry);
+  // A request that its node has lost gets no position after the tickets of a later disk.
+  const bool is_lost_request = !ticket && sources_.get_knowledge(entry.id).is_orphaned;
+  std::vector<TransferId> ids =
+      is_lost_request ? book.list_request_chain(entry.manifest->ticket.value_or(Ticket{}).previous_request)
+                      : book.list_predecessors(entry.id);
+  // Ground requests overtake an abandoned request without a ticket, and a restart applies the command again.
+  const auto& limit = commands_.find_command(entry.id, CommandType::kAbandonPredecessors)->last_ticket_number;
+  const auto get_number = [&](const TransferId& id) {
+    return book.find_ticket(id).value_or(Ticket{}).number;
+  };
+  if (limit && (entry.is_abandonment_requested || entry.is_closed()))
+    std::erase_if(ids, [&](const TransferId& id) { return get_number(id) > *limit; });
+  AbandonedPrefix prefix{entry.id};
+  for (const TransferId& id : ids) {
+    prefix.successor_number = std::max(prefix.successor_number, get_number(id) + 1);
+    if (ledger_.find_entry(id)->manifest->signer == entry.orbital_node) prefix.last_request = id;
+  }
+  for (const TransferId& id : ids) {
+    CustodyEntry& predecessor = *ledger_.find_entry(id);
+    predecessor.is_abandonment_requested = true;
+    if (!is_lost_request) abandoned_prefixes_.edit(predecessor) = prefix;
+    ledger_.save_entry(predecessor);
+    ledger_.raise_event(predecessor, EntryEvent::kRequestChanged);
+  }
+  if (!ticket || node.issuer.may_follow_lost_ticket(entry))
+    node.waived_boot_ids[entry.manifest->stream] = node.reported_boot_id;
+  resume_requests(entry.orbital_node);
+}
+
+std::optional<std::uint64_t> PullSource::find_last_ticket_number(const TransferId& id) const {
+  const std::optional<TransferStatus> status = catalog_.find_status(id);
+  if (!status || status->direction != Direction::kPull || !may_serve_pulls(status->orbital_node))
+    return std::nullopt;
+  return nodes_.at(status->orbital_node).issuer.get_last_number();
+}
+
+void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
+  NodePulls& node = get_node(orbital_node);
+  LogFollower<PullRecord>& follower = node.issuer.get_follower();
+  node.reported_boot_id = boot_id;
+  for (auto& [stream, waived_boot_id] : node.waived_boot_ids)
+    waived_boot_id = waived_boot_id.value_or(boot_id);
+  std::erase_if(node.waived_boot_ids, [&](const auto& item) { return item.second != boot_id; });
+  node.awaits_report = false;
+  // The search is repeated after the history wait, because a silent node may have held outcomes.
+  if (follower.is_at_end())
+    node.loss_detector.check_inbox({boot_id, !history_gate_(orbital_node, boot_id)},
+                                   follower.get_position().next_index, node.issuer.get_last_number());
+  if (peers_.get_open_gateways().size() + 1 < context_.cluster.list_nodes(Role::kArchive).size())
+    follower.schedule_read();
+  resume_requests(orbital_node);
+}
+
+void PullSource::handle_inbox_check(const MessageOrigin& origin, const InboxCheck& answer) {
+  if (!context_.is_orbital(origin.node)) return;
+  NodePulls& node = get_node(origin.node);
+  for (const auto& [id, sequence] : node.loss_detector.handle_answer(answer))
+    node.issuer.add_presence_change(id, sequence);
+}
+
+void PullSource::handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice) {
+  if (entry.manifest && is_final(notice.state) &&
+      (sender == entry.orbital_node || context_.is_gateway(sender)))
+    get_node(entry.orbital_node)
+        .issuer.add_outcome(*entry.manifest, notice.state, notice.sequence, notice.time);
+}
+
+// The notice lacks the content and the reason, so it counts only if a restored store has lost the outcome.
+void PullSource::finalize_mirrored_pull(NodeId orbital_node, const FinalNotice& notice) {
+  get_node(orbital_node).issuer.call_after_read(notice.id, [this, notice] {
+    const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
+    if (status && ledger_.find_entry(notice.id) == nullptr)
+      statuses_.finalize_status(*status, notice.state, notice.sequence, notice.time);
+  });
+}
+
+void PullSource::correct_outcome(const FinalNotice& notice) {
+  const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
+  if (!status || status->direction != Direction::kPull || status->orbital_node != notice.orbital_node ||
+      !overrides_outcome(notice.state, status->state))
+    return;
+  const Manifest request{.id = status->id,
+                         .orbital_node = status->orbital_node,
+                         .direction = Direction::kPull,
+                         .stream = status->stream,
+                         .name = status->requested_name.empty() ? status->name : status->requested_name,
+                         .content = status->content,
+                         .deadline = status->deadline,
+                         .priority = status->priority,
+                         .prefix_bytes = status->prefix_bytes,
+                         .submitted_by = status->submitted_by};
+  get_node(notice.orbital_node).issuer.add_outcome(request, notice.state, notice.sequence, notice.time);
+}
+
+// A node that demands an unreadable shard has not heard of the failure, and leaves its uplink idle.
+void PullSource::handle_demand(const Demand& demand) {
+  for (const DemandItem& item : demand.items) {
+    if (shards_.find_read_failure(item.id)) offers_.send_update(*ledger_.find_entry(item.id));
+  }
+}
+
+void PullSource::update_pull(CustodyEntry& entry) {
+  if (entry.direction != Direction::kPull || !entry.manifest || !context_.is_orbital(entry.orbital_node))
+    return;
+  if (get_node(entry.orbital_node).issuer.get_book().contains(entry.id)) return submit_request(entry);
+  // A restored disk can repeat a request whose outcome is too old to be in memory.
+  catalog_.load_statuses({entry.id}, [this, id = entry.id] {
+    if (const CustodyEntry* loaded_entry = ledger_.find_entry(id)) submit_request(*loaded_entry);
+  });
+}
+
+void PullSource::submit_request(const CustodyEntry& entry) {
+  const Manifest& request = *entry.manifest;
+  NodePulls& node = get_node(entry.orbital_node);
+  if (catalog_.has_final_status(entry.id)) {
+    const TransferStatus status = *catalog_.find_status(entry.id);
+    return node.issuer.add_outcome(request, status.state, status.sequence, *status.final_time);
+  }
+  const TicketBook& book = node.issuer.get_book();
+  if (awaits_ticket(request) && !book.contains(entry.id) && request.ticket->boot_id != node.reported_boot_id)
+    node.awaits_report = true;
+  node.issuer.add_request(entry);
+  if (entry.is_closed()) {
+    const WallTime now = context_.get_wall_time();
+    node.issuer.add_outcome(request, request.state, request.sequence,
+                            std::min(now, request.final_time.value_or(now)));
+  } else if (!may_order_requests(entry.orbital_node, request.stream) || book.is_blocked(entry.id)) {
+    shards_.reply_without_ticket(entry);
+  }
+  apply_decommission(entry);
+  update_offer(entry);
+  if (!entry.is_abandonment_requested || entry.is_closed()) return;
+  for (const auto& [peer, progress] : entry.peers) {
+    if (context_.is_station(peer) && peers_.is_open(peer))
+      router_.send_message(peer, WithheldPullList{{entry.id}}, kPiggybackDelay);
+  }
+}
+
+// A pull's node decides its abandonment. A decommissioned node cannot, so the log does.
+void PullSource::apply_decommission(const CustodyEntry& entry) {
+  if (entry.direction != Direction::kPull || !entry.manifest) return;
+  statuses_.schedule_background_update(entry.id);
+  if (entry.is_abandonment_requested && context_.policy->is_decommissioned(entry.orbital_node)) {
+    get_node(entry.orbital_node)
+        .issuer.add_outcome(*entry.manifest, TransferState::kAbandoned, /*sequence=*/0,
+                            context_.get_wall_time());
+  }
+}
+
+void PullSource::resume_requests(NodeId orbital_node) {
+  get_node(orbital_node).issuer.get_follower().schedule_proposal();
+  offers_.schedule_offers(orbital_node);
+}
+
+void PullSource::read_logs() {
+  for (auto& [orbital_node, node] : nodes_) node.issuer.get_follower().schedule_read();
+}
+
+bool PullSource::has_read_logs() const {
+  return std::ranges::all_of(
+      nodes_, [](const auto& item) { return item.second.issuer.get_follower().has_reached_end(); });
+}
+
+std::map<std::string, LogPosition> PullSource::get_log_positions() const {
+  std::map<std::string, LogPosition> positions;
+  for (const auto& [orbital_node, node] : nodes_)
+    positions[node.issuer.get_follower().get_log().get_key()] = node.issuer.get_follower().get_position();
+  return positions;
+}
+
+bool PullSource::may_serve_pulls(NodeId orbital_node) const {
+  const auto node = nodes_.find(orbital_node);
+  return node != nodes_.end() && node->second.issuer.get_follower().is_at_end() &&
+         commands_.has_reached_end();
+}
+
+// Notices of other gateways can be lost. If every ground node is heard, none hides a request.
+void PullSource::poll_logs() {
+  const bool has_silent_node = std::ranges::any_of(peers_.list_other_ground_nodes(),
+                                                   [this](NodeId peer) { return !peers_.is_open(peer); });
+  const bool is_full_poll = ++poll_count_ % kPollsPerFullPoll == 0;
+  for (auto& [orbital_node, node] : nodes_) {
+    node.awaits_report = node.awaits_report && has_silent_node;
+    if (is_full_poll || sources_.is_in_contact(orbital_node) || !node.issuer.get_book().empty())
+      node.issuer.get_follower().schedule_read();
+  }
+  poll_timer_.arm_after(kPollInterval);
+}
+
+std::optional<Reason> PullSource::find_history_wait(NodeId orbital_node, const std::string& stream) const {
+  const auto node = nodes_.find(orbital_node);
+  if (node == nodes_.end() || !node->second.reported_boot_id || node->second.waived_boot_ids.contains(stream))
+    return std::nullopt;
+  return history_gate_(orbital_node, *node->second.reported_boot_id);
+}
+
+bool PullSource::may_order_requests(NodeId orbital_node, const std::string& stream) const {
+  return peers_.select_gateway(orbital_node) == context_.self && !nodes_.at(orbital_node).awaits_report &&
+         !find_history_wait(orbital_node, stream);
+}
+
+void PullSource::handle_ticket(CustodyEntry& entry) {
+  // A retry at any gateway must find the key before the next proposal.
+  if (!entry.idempotency_key.empty()) catalog_.set_status(statuses_.describe_entry(entry));
+  if (entry.manifest->signer != entry.orbital_node) unestimated_nodes_.insert(entry.orbital_node);
+  update_offer(entry);
+}
+
+void PullSource::handle_outcome(const PullOutcome& outcome) {
+  const Manifest& request = outcome.request;
+  if (request.state == TransferState::kVisible)
+    get_node(request.orbital_node)
+        .loss_detector.handle_visible_outcome(shards_.get_ticket_number(request.id));
+  TransferStatus status = describe_manifest(request);
+  if (const std::optional<TransferStatus> known = catalog_.find_status(request.id);
+      known && overrides_outcome(request.state, known->state) && !outcome.refusal_reason) {
+    status.idempotency_key = known->idempotency_key;
+    status.sequence = request.sequence;
+    status.state = request.state;
+    set_final_time(status, outcome.time);
+    amend_final_status(std::move(status));
+    statuses_.send_final_notice(request.orbital_node, request.id);
+  } else if (outcome.refusal_reason ||
+             (request.state == TransferState::kRefused && !request.refusal_code.empty())) {
+    status.state = request.state;
+    status.reason = outcome.refusal_reason.value_or(
+        Reason{parse_reason_code(request.refusal_code), request.refusal_text});
+    if (status.reason.code == ReasonCode::kDeadlineInfeasible)
+      status.deadline_status = DeadlineStatus::kInfeasible;
+    statuses_.publish_final_status(std::move(status), outcome.time);
+  } else {
+    statuses_.finalize_status(std::move(status), request.state, request.sequence, outcome.time);
+  }
+  CustodyEntry* entry = ledger_.find_entry(request.id);
+  if (entry == nullptr) return;
+  notify_stations(*entry);
+  // Without peers, the entry comes from the log alone, as all do while a new gateway reads it.
+  if (!entry->peers.empty()) statuses_.send_final_notice(request.orbital_node, request.id);
+  ledger_.release_entry(*entry);
+}
+
+// A station that learns of another pull of the payload keeps its copy for that pull. The newest one is likely
+// to end last.
+void PullSource::notify_stations(const CustodyEntry& entry) {
+  std::vector<CustodyEntry*> successors = payloads_.list_matches(entry);
+  std::erase_if(successors, [this](const CustodyEntry* other) {
+    return other->is_closed() || shards_.find_final_reply(other->id) == nullptr ||
+           !may_serve_pulls(other->orbital_node);
+  });
+  for (const auto& [peer, progress] : entry.peers) {
+    if (!peers_.is_open(peer) || !context_.is_station(peer)) continue;
+    if (successors.empty() || !successors.back()->peers.try_emplace(peer).second) {
+      statuses_.send_final_notice(peer, entry.id);
+      continue;
+    }
+    router_.send_message(peer, ManifestList{{*shards_.find_final_reply(successors.back()->id)}});
+    context_.loop.schedule_callback(
+        context_.get_time() + kReplyVerificationTime,
+        [this, station = peer, id = entry.id] { statuses_.send_final_notice(station, id); });
+  }
+}
+
+void PullSource::amend_final_status(TransferStatus status) {
+  status.reason = explain_final_state(status);
+  if (status.state == TransferState::kVisible) status.path = format_visible_path(context_.cluster, status);
+  catalog_.amend_status(std::move(status));
+}
+
+void PullSource::handle_presence_change(const TransferId& id, InboxSequence sequence) {
+  catalog_.load_statuses({id}, [this, id, sequence] {
+    std::optional<TransferStatus> status = catalog_.find_status(id);
+    if (!status || status->state != TransferState::kVisible) return;
+    status->sequence = sequence.value_or(status->sequence);
+    if (sequence) return amend_final_status(*std::move(status));
+    status->path.clear();
+    status->reason = {ReasonCode::kLostWithDisk,
+                      fmt::format("it was lost with the disk of {}; pull it again if it is still needed",
+                                  context_.get_name(status->orbital_node))};
+    catalog_.amend_status(std::move(*status));
+  });
+}
+
+void PullSource::handle_log_advance(NodeId orbital_node, bool is_own_record) {
+  if (unestimated_nodes_.erase(orbital_node) > 0) bookings_.request_estimate(orbital_node);
+  if (!is_own_record) return;
+  // A station of an earlier release would break the signature of a ticket that contains the receipt.
+  const LogFollower<PullRecord>& follower = get_node(orbital_node).issuer.get_follower();
+  router_.send_message(
+      orbital_node, ReceiptUpdate{.new_receipts = {{follower.get_log().get_key(), follower.get_position()}}});
+  for (const NodeId gateway : peers_.get_open_gateways())
+    router_.send_message(gateway, PullLogNotice{orbital_node});
+}
+
+void PullSource::handle_log_end(NodeId orbital_node) {
+  offers_.schedule_offers(orbital_node);
+  log_end_observers.notify_observers(orbital_node);
+}
+
+void PullSource::update_offer(const CustodyEntry& entry) {
+  const std::optional<Ticket> ticket = find_ticket(entry);
+  const bool is_unknown_to_node =
+      entry.manifest->signer != entry.orbital_node || sources_.get_knowledge(entry.id).is_orphaned;
+  if (ticket && is_unknown_to_node && !entry.is_closed() && !shards_.is_provisional(entry.id)) {
+    offers_.add_offer(entry, ticket->number);
+  } else {
+    offers_.remove_offer(entry);
+  }
+}
+
+// The node signs a ground request that it adopts. That it knows a lost pull again shows only in its signal.
+void PullSource::confirm_offers(NodeId orbital_node, const PullOfferList& list) {
+  std::vector<TransferId> ids;
+  for (const PullOffer& offer : list.offers) {
+    if (sources_.get_knowledge(offer.request.id).is_orphaned) ids.push_back(offer.request.id);
+  }
+  auditor_.send_query(orbital_node, ids);
+}
+
+void PullSource::handle_stalled_pulls(const MessageOrigin& origin, const StalledPullList& list) {
+  if (!context_.is_orbital(origin.node) || list.pulls.size() > kMaximumStalledPullsPerQuery) return;
+  TicketIssuer& issuer = get_node(origin.node).issuer;
+  PullOfferList answer;
+  for (const StalledPull& pull : list.pulls) {
+    const CustodyEntry* entry = ledger_.find_entry(pull.id);
+    if (entry == nullptr) statuses_.send_final_notice(origin.node, pull.id);
+    if (entry == nullptr || !issuer.get_book().contains(pull.id)) continue;
+    const std::optional<Ticket> ticket = find_ticket(*entry);
+    if (pull.obstacle == PullObstacle::kTicket && !ticket) {
+      if (!issuer.confirm_previous_request(*entry, pull.previous_request) &&
+          issuer.get_book().is_blocked(pull.id))
+        answer.last_requests[pull.id] = issuer.get_book().find_last_request(entry->manifest->stream);
+    } else if (ticket && ticket->number <= pull.last_ticket_number) {
+      issuer.renumber_stream(pull.id, pull.last_ticket_number);
+    } else if (pull.obstacle == PullObstacle::kEarlierTicket) {
+      offers_.send_update(*entry);  // Its ticket on the node may be from before a renumbering.
+      if (const auto id = issuer.get_book().find_next_pull(entry->manifest->stream, pull.last_ticket_number))
+        offers_.send_update(*ledger_.find_entry(*id));
+    } else if (can_remove_obstacle(*entry, pull)) {
+      offers_.send_update(*entry);
+    }
+  }
+  if (!answer.last_requests.empty()) router_.send_message(origin.node, answer);
+}
+
+// A node that has dropped a ticket of a restored store takes no reply with the same revision again.
+bool PullSource::can_remove_obstacle(const CustodyEntry& entry, const StalledPull& pull) const {
+  if (pull.obstacle == PullObstacle::kTicket) return find_ticket(entry) && !shards_.is_provisional(entry.id);
+  if (pull.obstacle == PullObstacle::kContent)
+    return entry.find_content() != nullptr && !shards_.is_provisional(entry.id);
+  return pull.obstacle == PullObstacle::kReadableShard &&
+         (!shards_.find_read_failure(entry.id) || shards_.find_replacement(entry.id));
+}
+
+// A silent ground node may hold the request of a ticket that the log has lost. A new disk would not wait for
+// it, so the tickets after it wait as new requests do, and then until that request has a ticket again.
+bool PullSource::is_offer_withheld(const CustodyEntry& entry) const {
+  const auto position = nodes_.find(entry.orbital_node);
+  if (position == nodes_.end() || entry.is_abandonment_requested) return false;
+  const NodePulls& node = position->second;
+  if (!node.issuer.may_follow_lost_ticket(entry) || node.issuer.is_known_to_node(entry)) return false;
+  const std::string& stream = entry.manifest->stream;
+  return !node.reported_boot_id || find_history_wait(entry.orbital_node, stream) ||
+         node.issuer.has_preordered_request(stream);
+}
+
+std::optional<PullOffer> PullSource::describe_offer(const CustodyEntry& entry) const {
+  if (is_offer_withheld(entry)) return std::nullopt;
+  PullOffer offer{*entry.manifest, entry.is_abandonment_requested, shards_.find_read_failure(entry.id)};
+  offer.abandoned_by = statuses_.find_abandoning_token(entry);
+  offer.request.signature = {};
+  offer.request.ticket = find_ticket(entry).value_or(Ticket{});
+  offer.abandoned_prefix = find_abandoned_prefix(entry.id);
+  offer.replacement = shards_.find_replacement(entry.id);
+  if (entry.requested_priority) {
+    offer.request.priority = *entry.requested_priority;
+    offer.priority_nonce = entry.priority_nonce;
+  }
+  if (const Content* content = entry.find_content(); content != nullptr && !shards_.is_provisional(entry.id))
+    offer.request.content = *content;
+  // A node of release 23e9e9e names a restored file after its request.
+  if (!sources_.has_reported_version(entry.orbital_node) && parse_restore_path(offer.request.name)) {
+    offer.requested_name = offer.request.name;
+    const std::optional<PlannedPull> plan = shards_.find_plan(entry);
+    offer.request.name = plan ? plan->file.origin : std::string(offer.request.get_resolved_name());
+    // It signs this name, which must still tell a repetition of `latest` from another request.
+    if (const std::optional<RestorePath> file = parse_restore_path(offer.request.name);
+        file && file->sequence && !parse_restore_path(offer.requested_name)->sequence) {
+      offer.request.name =
+          fmt::format("{}{}/{}/latest/{}", kRestorePrefix, file->node_name, file->stream, file->file_name);
+    }
+  }
+  return offer;
+}
+
+std::optional<Ticket> PullSource::find_ticket(const CustodyEntry& entry) const {
+  const auto node = nodes_.find(entry.orbital_node);
+  return node == nodes_.end() ? std::nullopt : node->second.issuer.get_book().find_ticket(entry.id);
+}
+
+}  // namespace obt

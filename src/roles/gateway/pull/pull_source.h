@@ -1,0 +1,124 @@
+// A gateway's side of pulls: gives requests their tickets, serves them, and records their outcomes.
+#pragma once
+
+#include "custody/ledger/claim_tracker.h"
+#include "roles/common/command_log.h"
+#include "roles/common/pull/pull_index.h"
+#include "roles/gateway/pull/booking_estimator.h"
+#include "roles/gateway/pull/inbox_loss_detector.h"
+#include "roles/gateway/pull/offer_sender.h"
+#include "roles/gateway/pull/ticket_issuer.h"
+
+namespace obt {
+
+class PullSource final : private TicketListener {
+ public:
+  // Returns what the node's new requests wait for, while ground nodes may hold requests of a lost disk.
+  using HistoryGate = std::function<std::optional<Reason>(NodeId orbital_node, const BootId& boot_id)>;
+
+  PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+             ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog, const SourceTracker& sources,
+             ShardServer& shards, CommandLog& commands, HistoryGate history_gate);
+
+  void submit_ground_request(Manifest request, const Submission& submission, StatusCallback callback,
+                             ErrorCallback error_callback);
+  void abandon_predecessors(const CustodyEntry& entry);
+  std::optional<AbandonedPrefix> find_abandoned_prefix(const TransferId& id) const {
+    return abandoned_prefixes_.get(id);
+  }
+  std::optional<std::uint64_t> find_last_ticket_number(const TransferId& id) const;  // Of the pull's node.
+  void handle_decommission_change() { decommission_scan_.start(); }
+  void handle_report(NodeId orbital_node, const BootId& boot_id);
+  void handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice);
+  void finalize_mirrored_pull(NodeId orbital_node, const FinalNotice& notice);  // From another gateway.
+  void correct_outcome(const FinalNotice& notice);  // From the node of a pull that has ended in the log.
+  void read_logs();
+  void finalize_content(const CustodyEntry& entry) {
+    get_node(entry.orbital_node).issuer.finalize_content(entry.id);
+  }
+  void handle_demand(const Demand& demand);
+  void update_pull(CustodyEntry& entry);      // Its request has changed, or whether its node knows it.
+  void resume_requests(NodeId orbital_node);  // The history gate has opened, or the node has a new owner.
+
+  void describe_pull(const CustodyEntry& entry, TransferStatus& status) const;  // In pull_source_status.cpp.
+  bool has_read_logs() const;
+  std::string get_log_key(NodeId orbital_node) {
+    return get_node(orbital_node).issuer.get_follower().get_log().get_key();
+  }
+  std::optional<std::string> find_log_name(NodeId orbital_node) {  // See Engine::find_pull_log_name().
+    if (!get_node(orbital_node).issuer.get_follower().has_reached_end()) return std::nullopt;
+    return Path(get_log_key(orbital_node)).filename().string();
+  }
+  std::map<std::string, LogPosition> get_log_positions() const;  // Of the next record to apply, by log key.
+  // False while unread records may hold outcomes or abandonments of the known tickets.
+  bool may_serve_pulls(NodeId orbital_node) const;
+
+  ObserverList<NodeId> log_end_observers;  // may_serve_pulls() has become true.
+
+ private:
+  struct NodePulls {
+    NodePulls(PullSource& source, NodeId orbital_node);
+
+    TicketIssuer issuer;
+    InboxLossDetector loss_detector;
+    std::optional<BootId> reported_boot_id;
+    // By stream: the process for which an operator has ended the history wait. nullopt until the first
+    // report.
+    std::map<std::string, std::optional<BootId>> waived_boot_ids;
+    bool awaits_report = false;  // A request comes from another process, which may have lost a disk.
+  };
+
+  bool may_order_requests(NodeId orbital_node, const std::string& stream) const override;
+  void handle_ticket(CustodyEntry& entry) override;
+  void handle_outcome(const PullOutcome& outcome) override;
+  void handle_presence_change(const TransferId& id, InboxSequence sequence) override;
+  void handle_log_advance(NodeId orbital_node, bool is_own_record) override;
+  void handle_log_end(NodeId orbital_node) override;
+
+  NodePulls& get_node(NodeId orbital_node);
+  void restore_state();
+  void poll_logs();
+  void submit_request(const CustodyEntry& entry);
+  void handle_inbox_check(const MessageOrigin& origin, const InboxCheck& answer);
+  void apply_decommission(const CustodyEntry& entry);
+  void amend_final_status(TransferStatus status);  // It derives the reason and the path.
+  void notify_stations(const CustodyEntry& entry);
+  void update_offer(const CustodyEntry& entry);
+  void confirm_offers(NodeId orbital_node, const PullOfferList& list);
+  void handle_stalled_pulls(const MessageOrigin& origin, const StalledPullList& list);
+  bool can_remove_obstacle(const CustodyEntry& entry, const StalledPull& pull) const;
+  bool is_offer_withheld(const CustodyEntry& entry) const;
+  std::optional<PullOffer> describe_offer(const CustodyEntry& entry) const;
+  std::optional<Ticket> find_ticket(const CustodyEntry& entry) const;
+  std::optional<Reason> find_history_wait(NodeId orbital_node, const std::string& stream) const;
+
+  NodeContext& context_;
+  PeerTable& peers_;
+  MessageRouter& router_;
+  Ledger& ledger_;
+  ClaimAuditor& auditor_;
+  StatusPublisher& statuses_;
+  Catalog& catalog_;
+  const SourceTracker& sources_;
+  ShardServer& shards_;
+  const CommandLog& commands_;
+  HistoryGate history_gate_;
+  OfferSender offers_{context_,
+                      peers_,
+                      router_,
+                      ledger_,
+                      std::bind_front(&PullSource::describe_offer, this),
+                      std::bind_front(&PullSource::may_serve_pulls, this)};
+  BookingEstimator bookings_{context_, ledger_, statuses_, sources_};
+  PullIndex<Sha256Digest> payloads_{ledger_, find_payload_digest};
+  PullLogLocator locator_{shards_.get_object_store(), context_.cluster};
+  EntryTable<std::optional<AbandonedPrefix>> abandoned_prefixes_{ledger_};
+  std::map<NodeId, NodePulls> nodes_;
+  std::set<NodeId> unestimated_nodes_;  // They have new ground requests.
+  std::uint64_t poll_count_ = 0;
+  LedgerScan decommission_scan_{context_.loop, ledger_,
+                                std::bind_front(&PullSource::apply_decommission, this)};
+  Timer poll_timer_{context_.loop, [this] { poll_logs(); }};
+};
+
+}  // namespace obt

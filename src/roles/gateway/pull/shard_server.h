@@ -1,0 +1,117 @@
+// Signs the replies to pulls, reads their shards from the object store, and notices which cannot be served.
+#pragma once
+
+#include "archive/files/restore_claims.h"
+#include "archive/publication/archive.h"
+#include "archive/shards/object_fragment_reader.h"
+#include "base/core/retried_job.h"
+#include "base/core/round_robin_set.h"
+#include "roles/common/pull/reply_table.h"
+#include "roles/gateway/pull/payload_planner.h"
+#include "roles/gateway/pull/published_push.h"
+#include "roles/gateway/pull/pull_log.h"
+
+namespace obt {
+
+class ShardServer {
+ public:
+  using ReadCallback = std::function<void(std::optional<Fragment>)>;
+
+  ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive, Catalog& catalog,
+              PayloadPlanner& payloads);
+
+  // Sets the content and payload_plan of the tickets without content, if their objects exist. Blocks, and is
+  // thread-safe.
+  void look_up_contents(std::span<IssuedTicket> tickets, const std::string& node_name) const;
+  // Marks the tickets whose shards await recompression. Blocks, and is thread-safe.
+  void mark_provisional_tickets(std::span<IssuedTicket* const> tickets, const GatewayNames& gateways) const;
+  // Claims the visible pushes that the tickets restore, and resets the content of those that were deleted
+  // first. `claim` says where the tickets are logged. Blocks, and is thread-safe.
+  void claim_restored_files(std::span<IssuedTicket> tickets, RestoreClaim claim) const;
+  void issue_reply(CustodyEntry& entry, const Ticket& ticket, const IssuedTicket& record);
+  // For a provisional ticket, or for any later ticket of a provisional pull.
+  void issue_provisional_reply(CustodyEntry& entry, const Ticket& ticket, const IssuedTicket& issued);
+  // Replies with the content alone, so that data flows while the request waits for its ticket.
+  void reply_without_ticket(const CustodyEntry& entry);
+  void read_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback);
+
+  std::optional<Reason> find_read_failure(const TransferId& id) const;
+  // Another payload of an unreadable shard's content, which was put again.
+  std::optional<Content> find_replacement(const TransferId& id) const {
+    return read_failures_.get(id).replacement;
+  }
+  std::optional<Reason> find_failure(const CustodyEntry& entry) const;  // That, or a missing object.
+  std::uint64_t get_ticket_number(const TransferId& id) const;          // In its reply, or 0.
+  bool is_provisional(const TransferId& id) const;
+  const Manifest* find_final_reply(const TransferId& id) const {
+    return is_provisional(id) ? nullptr : replies_.find_reply(id);
+  }
+  std::optional<PlannedPull> find_plan(const CustodyEntry& entry) const { return payloads_.find_plan(entry); }
+  ObjectStore& get_object_store() const { return *archive_.get_object_store(); }
+
+  // A missing object was put, or a shard has become unreadable or readable.
+  ObserverList<CustodyEntry&> availability_observers;
+  // The object of a pull without content exists. The pull gets it once the log has it.
+  ObserverList<const CustodyEntry&> discovery_observers;
+
+ private:
+  enum class LookupState { kPending, kProvisional, kComplete, kUnknownPush };
+
+  PublishedFiles get_published_files() const { return {catalog_, archive_.get_object_store()}; }
+  struct ReadFailure {
+    Reason reason;
+    Range range;
+    Sha256Digest payload_sha256{};
+    MonotonicTime retry_time;
+    std::optional<Content> replacement;
+  };
+  struct Lookup {
+    std::optional<PlannedPull> planned_pull;
+    std::optional<Content> content;
+    LookupState state = LookupState::kComplete;
+  };
+  struct DeviceError {
+    Range range;
+    MonotonicTime first_time;
+  };
+
+  std::optional<Content> find_content(const Manifest& request) const;  // Blocks.
+  void handle_manifest_change(CustodyEntry& entry);
+  void sign_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content,
+                  LookupState lookup_state);
+  std::shared_ptr<ObjectFragmentReader> find_push_reader(const CustodyEntry& entry);
+  void handle_read_result(CustodyEntry& entry, Range range, const std::optional<Error>& error);
+  bool is_persistent_device_error(const CustodyEntry& entry, Range range, const Error& error);
+  void schedule_retry(const TransferId& id);
+  void finish_retries(CustodyEntry& entry);
+  void expire_failures();
+  void retry_pulls();
+  void retry_read(const CustodyEntry& entry);
+  void look_up_replacement(const CustodyEntry& entry);
+  void run_lookup(const Manifest& request, Lookup& lookup) const;  // Blocks.
+  void start_lookup(const CustodyEntry& entry);
+  void record_store_result(const CustodyEntry& entry, const std::optional<Error>& error);
+
+  NodeContext& context_;
+  Ledger& ledger_;
+  ReplyTable& replies_;
+  Archive& archive_;
+  Catalog& catalog_;
+  PayloadPlanner& payloads_;
+  EntryTable<std::shared_ptr<ObjectFragmentReader>> push_readers_{ledger_};
+  EntryTable<DeviceError> device_errors_{ledger_};
+  EntryTable<ReadFailure> read_failures_{ledger_};
+  RoundRobinSet<TransferId> unavailable_ids_;  // Their objects are missing or unreadable.
+  std::set<TransferId> busy_ids_;              // A lookup or a retry is under way.
+  RetriedJob claim_collection_{
+      context_.loop,
+      context_.problems,
+      {.subject = "restores", .action = "remove the claims of finished restores"},
+      [this] { return JobAttempt{[this] { collect_restore_claims(get_object_store(), catalog_); }}; }};
+  std::map<TransferId, MonotonicTime> failure_times_;  // Of pulls whose last store request has failed.
+  Timer failure_timer_{context_.loop, [this] { expire_failures(); }};
+  std::set<TransferId> delayed_ids_;  // reply_without_ticket() has yet to start their lookups.
+  Timer retry_timer_{context_.loop, [this] { retry_pulls(); }};
+};
+
+}  // namespace obt

@@ -1,0 +1,517 @@
+#include "roles/gateway/pull/ticket_issuer.h"
+
+#include <ranges>
+
+#include "archive/shards/shard_recompression.h"
+#include "base/config/removed_node.h"
+#include "roles/gateway/pull/lookup_markers.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kBatchSize = 256;  // Of each kind of decision in one record.
+constexpr std::uint64_t kMaximumTicketNumber = std::uint64_t{1} << 60;
+constexpr int kTicketEpochShift = 40;  // The upper bits of a ticket number are its epoch.
+constexpr ProblemKind kPullLogUnavailable{"pull_log_unavailable", Severity::kWarning};
+
+struct StoredPosition {
+  std::uint64_t last_number = 0;
+  LogPosition position;
+  std::string log_key;  // Empty up to release 0.3.0.
+
+  OBT_FIELDS(kRetiredField<Bytes>, last_number, position, log_key)
+};
+
+PullOutcome create_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time) {
+  request.state = state;
+  request.sequence = sequence;
+  request.signature = {};
+  return {std::move(request), time};
+}
+
+}  // namespace
+
+TicketIssuer::TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher& statuses,
+                           const Catalog& catalog, const SourceTracker& sources, ShardServer& shards,
+                           TicketListener& listener, PullLogLocator& locator, NodeId orbital_node)
+    : context_(context),
+      ledger_(ledger),
+      catalog_(catalog),
+      sources_(sources),
+      shards_(shards),
+      listener_(listener),
+      locator_(locator),
+      orbital_node_(orbital_node),
+      follower_(context.loop, shards.get_object_store(),
+                format_log_key(Direction::kPull, context.get_name(orbital_node)), *this),
+      ground_requests_(context.loop, statuses, catalog) {}
+
+void TicketIssuer::restore_record(const std::string& stream, ByteView value) {
+  if (!stream.empty()) return book_.set_last_request(stream, decode_stored_value<TransferId>(value));
+  const auto stored = decode_stored_value<StoredPosition>(value);
+  // The log that a removed node had may now be its replacement's.
+  if (is_removed_node(node_config_) && stored.log_key != follower_.get_log().get_key()) return;
+  if (!stored.log_key.empty()) follower_.set_key(stored.log_key);
+  follower_.set_position(stored.position);
+  last_number_ = stored.last_number;
+}
+
+void TicketIssuer::restore_ticket(const CustodyEntry& entry, std::uint64_t number) {
+  book_.set_ticket(entry.id, entry.manifest->stream, number);
+  if (number <= get_epoch_base()) mark_passed_tickets(entry.manifest->stream, get_epoch_base());
+}
+
+void TicketIssuer::submit_ground_request(Manifest request, const Submission& submission,
+                                         StatusCallback callback, ErrorCallback error_callback) {
+  ground_requests_.add_request(std::move(request), submission, std::move(callback),
+                               std::move(error_callback));
+  follower_.schedule_read();
+}
+
+void TicketIssuer::add_request(const CustodyEntry& entry) {
+  const Manifest& request = *entry.manifest;
+  if (book_.find_ticket(entry.id)) return;
+  if (awaits_ticket(request)) {
+    if (!book_.contains(entry.id))
+      book_.add_request(entry.id, request.stream, request.ticket->previous_request);
+  } else {
+    book_.remove_pull(entry.id);
+    const std::uint64_t number = request.ticket.value_or(Ticket{}).number;
+    if (preordered_numbers_.emplace(entry.id, number).second) preordered_pulls_.emplace(number, entry.id);
+  }
+  if (sources_.get_knowledge(entry.id).is_orphaned) orphaned_ids_.insert(entry.id);
+  follower_.schedule_proposal();
+}
+
+void TicketIssuer::add_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time) {
+  OBT_CHECK(is_final(state));
+  const TransferId id = request.id;
+  outcomes_.try_emplace(id, create_outcome(std::move(request), state, sequence, time));
+  follower_.schedule_proposal();
+}
+
+void TicketIssuer::add_presence_change(const TransferId& id, InboxSequence sequence) {
+  presence_changes_[id] = sequence;
+  follower_.schedule_proposal();
+}
+
+void TicketIssuer::finalize_content(const TransferId& id) {
+  finalized_ids_.insert(id);
+  follower_.schedule_proposal();
+}
+
+bool TicketIssuer::confirm_previous_request(const CustodyEntry& entry,
+                                            const std::optional<TransferId>& previous_request) {
+  if (previous_request != book_.find_last_request(entry.manifest->stream)) return false;
+  if (book_.is_blocked(entry.id)) book_.add_request(entry.id, entry.manifest->stream, previous_request);
+  follower_.schedule_proposal();
+  return true;
+}
+
+void TicketIssuer::renumber_stream(const TransferId& id, std::uint64_t last_number) {
+  OBT_CHECK(book_.find_ticket(id));
+  if (last_number > kMaximumTicketNumber) return;
+  mark_passed_tickets(describe_ticket(id).request.stream, last_number);
+  follower_.schedule_proposal();
+}
+
+void TicketIssuer::call_after_read(const TransferId& id, std::function<void()> callback) {
+  next_read_callbacks_[id] = std::move(callback);
+  follower_.schedule_read();
+}
+
+bool TicketIssuer::may_follow_lost_ticket(const CustodyEntry& entry) const {
+  const std::optional<Ticket> ticket = book_.find_ticket(entry.id);
+  if (!ticket || !has_log_gap()) return false;
+  if (ticket->number <= get_epoch_base() || original_numbers_.contains(entry.id)) return true;
+  // A restart forgets original_numbers_.
+  const std::optional<TransferId> previous_id = entry.manifest->ticket.value_or(Ticket{}).previous_request;
+  return previous_id && !book_.find_ticket(*previous_id) && !catalog_.has_final_status(*previous_id);
+}
+
+bool TicketIssuer::has_preordered_request(const std::string& stream) const {
+  return std::ranges::any_of(preordered_numbers_ | std::views::keys, [&](const TransferId& id) {
+    return ledger_.find_entry(id)->manifest->stream == stream;
+  });
+}
+
+bool TicketIssuer::is_known_to_node(const CustodyEntry& entry) const {
+  return sources_.is_confirmed(entry) && !sources_.get_knowledge(entry.id).is_orphaned;
+}
+
+void TicketIssuer::mark_passed_tickets(const std::string& stream, std::uint64_t last_number) {
+  passed_numbers_[stream] = std::max(passed_numbers_[stream], last_number);
+}
+
+std::uint64_t TicketIssuer::get_epoch_base() const {
+  return follower_.get_position().epoch << kTicketEpochShift;
+}
+
+bool TicketIssuer::has_log_gap() const {
+  if (get_epoch_base() == 0) return false;
+  const std::shared_ptr<const Epoch> epoch = shards_.get_object_store().find_log_registry()->get_epoch();
+  const auto log = epoch->logs.find(follower_.get_log().get_key());
+  return log != epoch->logs.end() && !log->second.lost_indices.empty();
+}
+
+std::optional<PullRecord> TicketIssuer::propose_record() {
+  ground_requests_.begin_operation();
+  current_read_callbacks_.merge(std::exchange(next_read_callbacks_, {}));
+  PullRecord record;
+  propose_renumbering(record);
+  if (record.empty()) {
+    preorder_named_requests();
+    propose_requests(record);
+    propose_refusals(record);
+    std::ranges::move(
+        ground_requests_.propose_tickets(
+            kBatchSize, [&](const std::string& stream) { return find_unticketed_pull(stream, record); }),
+        std::back_inserter(record.tickets));
+  }
+  std::uint64_t number = std::max(last_number_, get_epoch_base());
+  for (IssuedTicket& ticket : record.tickets) {
+    if (ticket.number == 0) ticket.number = ++number;
+  }
+  propose_outcomes(record);
+  for (const auto& [id, sequence] : presence_changes_ | std::views::take(kBatchSize)) {
+    if (sequence) {
+      record.found_sequences[id] = *sequence;
+    } else {
+      record.lost_ids.push_back(id);
+    }
+  }
+  propose_contents(record);
+  if (!record.tickets.empty()) gateway_names_ = list_gateway_names(context_.cluster);
+  return record.empty() ? std::nullopt : std::optional(std::move(record));
+}
+
+IssuedTicket TicketIssuer::describe_ticket(const TransferId& id, std::uint64_t number) const {
+  const CustodyEntry* entry = ledger_.find_entry(id);
+  OBT_CHECK(entry != nullptr && entry->manifest);
+  IssuedTicket ticket{*entry->manifest, number, std::nullopt, entry->idempotency_key,
+                      shards_.is_provisional(id)};
+  if (const Content* content = entry->find_content()) {
+    ticket.content = *content;
+  } else if (const std::optional<PlannedPull> planned_pull = shards_.find_plan(*entry)) {
+    ticket.content = planned_pull->file;
+    ticket.payload_plan = planned_pull->plan;
+  }
+  return ticket;
+}
+
+// A ground request follows every pull that this gateway lists, also one that it only mirrors.
+std::optional<TransferId> TicketIssuer::find_unticketed_pull(const std::string& stream,
+                                                             const PullRecord& record) const {
+  std::vector<TransferId> ids = catalog_.list_unticketed_pulls(orbital_node_, stream);
+  std::ranges::copy(book_.list_requests(stream), std::back_inserter(ids));
+  std::ranges::copy(preordered_numbers_ | std::views::keys, std::back_inserter(ids));
+  std::set<TransferId> proposed_ids;
+  for (const IssuedTicket& ticket : record.tickets) proposed_ids.insert(ticket.request.id);
+  for (const TransferId& id : ids) {
+    if (proposed_ids.contains(id) || outcomes_.contains(id) || book_.find_ticket(id)) continue;
+    const CustodyEntry* entry = ledger_.find_entry(id);
+    if (entry == nullptr || !entry->manifest ||
+        (entry->manifest->stream == stream && !entry->is_abandonment_requested))
+      return id;
+  }
+  return std::nullopt;
+}
+
+// An outcome can overtake the revision of the request that has the content, and the record that has it.
+void TicketIssuer::propose_outcomes(PullRecord& record) const {
+  for (const auto& [id, outcome] : outcomes_ | std::views::take(kBatchSize)) {
+    Manifest& request = record.outcomes.emplace_back(outcome).request;
+    if (const CustodyEntry* entry = ledger_.find_entry(id);
+        entry != nullptr && entry->manifest && !request.content)
+      request.content = describe_ticket(id).content;
+  }
+}
+
+// The append fails if another gateway has logged a content first, so each pull gets only one.
+void TicketIssuer::propose_contents(PullRecord& record) {
+  std::erase_if(finalized_ids_, [this](const TransferId& id) {
+    if (ledger_.find_entry(id) == nullptr) return true;
+    return shards_.is_provisional(id) ? !book_.find_ticket(id) : describe_ticket(id).content.has_value();
+  });
+  for (const TransferId& id : finalized_ids_ | std::views::take(kBatchSize)) {
+    const bool gets_ticket = std::ranges::any_of(
+        record.tickets, [&](const IssuedTicket& ticket) { return ticket.request.id == id; });
+    if (!gets_ticket) record.final_tickets.emplace_back(describe_ticket(id)).is_provisional = false;
+  }
+}
+
+// All tickets of a stream move in one record, which keeps their order. In a new epoch, this also logs the
+// tickets again that the store has lost.
+void TicketIssuer::propose_renumbering(PullRecord& record) {
+  for (; !passed_numbers_.empty(); passed_numbers_.erase(passed_numbers_.begin())) {
+    const auto& [stream, passed_number] = *passed_numbers_.begin();
+    const std::optional<TransferId> first_id = book_.find_next_pull(stream, 0);
+    if (!first_id || book_.find_ticket(*first_id)->number > passed_number) continue;
+    last_number_ = std::max(last_number_, passed_number);
+    // A gateway that had not read the lost records may have renumbered only the stream's first tickets.
+    std::vector<TransferId> ids = book_.list_tickets(stream);
+    std::ranges::stable_sort(ids, {}, [this](const TransferId& id) {
+      return original_numbers_.contains(id) ? original_numbers_.at(id) : book_.find_ticket(id)->number;
+    });
+    for (const TransferId& id : ids) record.tickets.push_back(describe_ticket(id));
+    return;
+  }
+}
+
+// The stream's tickets from the first that is known to have followed lost_number, each with the number that
+// it had then, or UINT64_MAX. Numbers of different epochs prove no order.
+TicketIssuer::NumberedPulls TicketIssuer::list_later_tickets(const std::string& stream,
+                                                             std::uint64_t lost_number) const {
+  NumberedPulls pulls;
+  if (lost_number == 0 || !book_.find_next_pull(stream, 0)) return pulls;
+  for (const TransferId& id : book_.list_tickets(stream)) {
+    std::uint64_t number =
+        original_numbers_.contains(id) ? original_numbers_.at(id) : book_.find_ticket(id)->number;
+    const Ticket signed_ticket = ledger_.find_entry(id)->manifest->ticket.value_or(Ticket{});
+    if (signed_ticket.number > 0) number = std::min(number, signed_ticket.number);
+    // A restart forgets original_numbers_, but the request still names its predecessor.
+    if (const std::optional<TransferId>& previous_id = signed_ticket.previous_request;
+        number > get_epoch_base() && previous_id && preordered_numbers_.contains(*previous_id))
+      number = std::min(number, preordered_numbers_.at(*previous_id) + 1);
+    const bool is_later =
+        number > lost_number && number >> kTicketEpochShift == lost_number >> kTicketEpochShift;
+    if (!is_later && pulls.empty()) continue;
+    pulls.emplace_back(std::max(is_later ? number : UINT64_MAX, pulls.empty() ? 0 : pulls.back().first), id);
+  }
+  return pulls;
+}
+
+// A request may return in a revision from before its lost ticket. A successor that names it shows its number.
+void TicketIssuer::preorder_named_requests() {
+  if (!has_log_gap()) return;
+  for (const auto& [successor_id, number] : original_numbers_) {
+    const CustodyEntry* successor = ledger_.find_entry(successor_id);
+    if (successor == nullptr || !successor->manifest) continue;
+    const std::optional<TransferId> id = successor->manifest->ticket.value_or(Ticket{}).previous_request;
+    if (!id || !book_.contains(*id) || book_.find_ticket(*id)) continue;
+    if (preordered_numbers_.emplace(*id, number - 1).second) preordered_pulls_.emplace(number - 1, *id);
+  }
+}
+
+// Whether the node may have passed a newer request of the stream without this preordered one. It then gets a
+// ticket only once the node turns out to know it, and is refused if the node has lost it.
+bool TicketIssuer::is_overtaken(const CustodyEntry& entry) const {
+  const std::optional<TransferId> last_id = book_.find_last_request(entry.manifest->stream);
+  if (preordered_numbers_.at(entry.id) == 0 || last_id <= entry.id || is_known_to_node(entry)) return false;
+  const CustodyEntry* last_entry = ledger_.find_entry(*last_id);
+  return last_entry == nullptr || is_known_to_node(*last_entry);
+}
+
+void TicketIssuer::propose_requests(PullRecord& record) const {
+  const auto may_order = [this](const std::string& stream) {
+    return listener_.may_order_requests(orbital_node_, stream);
+  };
+  // The ground may hold a predecessor's request in a revision from before its turn.
+  std::set<TransferId> proposed_ids;
+  std::set<std::string> streams;
+  NumberedPulls pulls;
+  for (const auto& [number, id] : preordered_pulls_) {
+    if (proposed_ids.size() >= kBatchSize) break;
+    const Manifest& request = *ledger_.find_entry(id)->manifest;
+    if (!may_order(request.stream) || is_overtaken(*ledger_.find_entry(id))) continue;
+    std::vector<TransferId> ids =
+        book_.list_request_chain(request.ticket.value_or(Ticket{}).previous_request);
+    ids.push_back(id);
+    for (const TransferId& next_id : ids) {
+      if (proposed_ids.insert(next_id).second) pulls.emplace_back(number, next_id);
+    }
+    // The log may have lost this ticket and kept later ones, which must move behind it.
+    if (streams.insert(request.stream).second)
+      std::ranges::copy(list_later_tickets(request.stream, number), std::back_inserter(pulls));
+  }
+  std::ranges::stable_sort(pulls, {}, &NumberedPulls::value_type::first);
+  for (const auto& [number, id] : pulls) {
+    record.tickets.push_back(describe_ticket(id));
+    if (proposed_ids.contains(id)) propose_last_request(record, record.tickets.back().request);
+  }
+  if (!record.tickets.empty()) return;
+  const auto find_node_answer = [this](const TransferId& id) {
+    const CustodyEntry& entry = *ledger_.find_entry(id);
+    return sources_.is_confirmed(entry) ? std::optional(is_known_to_node(entry)) : std::nullopt;
+  };
+  for (const TransferId& id : book_.list_next_requests(kBatchSize, find_node_answer, may_order)) {
+    record.tickets.push_back(describe_ticket(id));
+    record.last_requests[record.tickets.back().request.stream] = id;
+  }
+}
+
+// The log has lost the records in which this request became its stream's last. Otherwise an older request
+// that names the log's last one would get the next ticket. A request that names none may be a ground request.
+void TicketIssuer::propose_last_request(PullRecord& record, const Manifest& request) const {
+  if (request.ticket.value_or(Ticket{}).previous_request &&
+      book_.find_last_request(request.stream) < request.id)
+    record.last_requests[request.stream] = request.id;
+}
+
+// Only a process that knows a request can state that it is newer than its stream's last one.
+void TicketIssuer::propose_refusals(PullRecord& record) const {
+  for (const TransferId& id : orphaned_ids_) {
+    if (record.outcomes.size() == kBatchSize) break;
+    const CustodyEntry& entry = *ledger_.find_entry(id);
+    // Preordered requests may take their predecessors along.
+    const bool is_too_late = preordered_numbers_.contains(id)
+                                 ? is_overtaken(entry)
+                                 : preordered_numbers_.empty() && book_.is_blocked(id);
+    if (!is_too_late || !listener_.may_order_requests(orbital_node_, entry.manifest->stream)) continue;
+    if (outcomes_.contains(id) || !sources_.get_knowledge(id).is_orphaned) continue;
+    record.outcomes.push_back(create_outcome(describe_ticket(id).request, TransferState::kRefused,
+                                             /*sequence=*/0, context_.get_wall_time()));
+    record.outcomes.back().refusal_reason = {
+        ReasonCode::kOutOfOrder,
+        "it would be out of order: the node lost it with its disk, and it does not follow its stream's last "
+        "request; pull it again if it is still needed"};
+  }
+}
+
+void TicketIssuer::complete_record(PullRecord& record) const {
+  create_lookup_marker(shards_.get_object_store(), follower_.get_log().get_key(),
+                       follower_.get_position().next_index, record);
+  std::vector<IssuedTicket*> new_tickets;  // No gateway has sent their content.
+  for (IssuedTicket& ticket : record.tickets) {
+    if (!ticket.content) new_tickets.push_back(&ticket);
+  }
+  shards_.look_up_contents(record.tickets, node_config_.name);
+  shards_.mark_provisional_tickets(new_tickets, gateway_names_);
+  std::vector<BlockingJob> jobs;
+  for (IssuedTicket& ticket : record.final_tickets) {
+    if (ticket.content && !ticket.request.content)
+      jobs.emplace_back(
+          [&] { ticket.content = select_recompressed_content(shards_.get_object_store(), *ticket.content); });
+  }
+  shards_.get_object_store().run_jobs(jobs);
+  shards_.look_up_contents(record.final_tickets, node_config_.name);
+  for (std::vector<IssuedTicket>* tickets : {&record.tickets, &record.final_tickets}) {
+    shards_.claim_restored_files(*tickets, {.ticket_index = follower_.get_position().next_index,
+                                            .log_key = follower_.get_log().get_key()});
+  }
+  ground_requests_.begin_append();
+}
+
+void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
+  context_.problems.clear_problem(kPullLogUnavailable, context_.get_name(orbital_node_));
+  ground_requests_.record_store_result(std::nullopt);
+  if (segment.is_at_end) {
+    ground_requests_.record_log_end();
+    for (auto& [id, callback] : std::exchange(current_read_callbacks_, {}))
+      context_.loop.schedule_callback(context_.get_time(), std::move(callback));
+  }
+  if (segment.is_restarted) {
+    for (const CustodyEntry* entry : ledger_.list_entries(orbital_node_)) {
+      if (book_.find_ticket(entry->id)) mark_passed_tickets(entry->manifest->stream, get_epoch_base());
+    }
+  }
+  if (segment.records.empty()) return;
+  const auto put_record = [this](const std::string& stream, const auto& value) {
+    context_.store.put_record(RecordTable::kPull, encode_value(PullLogRecordKey{orbital_node_, stream}),
+                              encode_stored_value(value));
+  };
+  for (const PullRecord& record : segment.records) {
+    for (const IssuedTicket& ticket : record.tickets) apply_ticket(ticket);
+    // A reply names the stream's previous ticket, which is final only once the whole record is applied.
+    for (const IssuedTicket& ticket : record.tickets) issue_reply(ticket);
+    for (const IssuedTicket& ticket : record.final_tickets) apply_content(ticket);
+    for (const auto& [stream, id] : record.last_requests) {
+      book_.set_last_request(stream, id);
+      put_record(stream, id);
+    }
+    for (const PullOutcome& outcome : record.outcomes) apply_outcome(outcome);
+    for (const TransferId& id : record.lost_ids) apply_presence_change(id, std::nullopt);
+    for (const auto& [id, sequence] : record.found_sequences) apply_presence_change(id, sequence);
+  }
+  put_record("", StoredPosition{last_number_, segment.end, follower_.get_log().get_key()});
+  ledger_.commit_changes([] {});             // The entries share a commit with the position.
+  bool is_own_record = segment.is_appended;  // An append whose reply was lost shows only in a later read.
+  for (const PullRecord& record : segment.records) {
+    for (const IssuedTicket& ticket : record.tickets)
+      is_own_record |= ground_requests_.accept_request(ticket.request.id);
+  }
+  listener_.handle_log_advance(orbital_node_, is_own_record);
+}
+
+CustodyEntry* TicketIssuer::ensure_entry(const IssuedTicket& ticket) {
+  CustodyEntry* entry = ledger_.ensure_entry(ticket.request.id, orbital_node_, Direction::kPull);
+  if (entry == nullptr) return nullptr;
+  if (entry->idempotency_key.empty()) entry->idempotency_key = ticket.idempotency_key;
+  Manifest request = ticket.request;
+  request.orbital_node = orbital_node_;  // A replacement has a new id, and inherits the pulls of its name.
+  ledger_.merge_manifest(*entry, request);
+  return entry;
+}
+
+void TicketIssuer::apply_content(const IssuedTicket& ticket) {
+  const TransferId& id = ticket.request.id;
+  if (!shards_.is_provisional(id)) finalized_ids_.erase(id);
+  if (!ticket.content || catalog_.has_final_status(id)) return;
+  if (book_.find_ticket(id)) return issue_reply(ticket);
+  if (!awaits_ticket(ticket.request) && ledger_.find_entry(id) == nullptr) return;
+  if (CustodyEntry* entry = ensure_entry(ticket)) shards_.issue_reply(*entry, Ticket{}, ticket);
+}
+
+void TicketIssuer::apply_ticket(const IssuedTicket& ticket) {
+  const Manifest& request = ticket.request;
+  last_number_ = std::max(last_number_, ticket.number);
+  forget_proposals(request.id);
+  if (ticket.number == 0) return;
+  if (catalog_.has_final_status(request.id)) {
+    // The store may have lost the outcome. If a later record has it, that cancels this proposal.
+    const TransferStatus status = *catalog_.find_status(request.id);
+    if (get_epoch_base() > 0) add_outcome(request, status.state, status.sequence, *status.final_time);
+    return;
+  }
+  CustodyEntry* entry = ensure_entry(ticket);
+  if (entry == nullptr) return;
+  if (const auto original = book_.find_ticket(request.id); original && original->number <= get_epoch_base())
+    original_numbers_.try_emplace(request.id, original->number);
+  // A later restore can bring back the records that an earlier one had lost.
+  if (const auto original = original_numbers_.find(request.id); original != original_numbers_.end())
+    original->second = std::min(original->second, ticket.number);
+  restore_ticket(*entry, ticket.number);
+}
+
+void TicketIssuer::issue_reply(const IssuedTicket& ticket) {
+  const std::optional<Ticket> issued = book_.find_ticket(ticket.request.id);
+  if (!issued) return;
+  CustodyEntry& entry = *ledger_.find_entry(ticket.request.id);
+  if (ticket.is_provisional || shards_.is_provisional(entry.id)) {
+    shards_.issue_provisional_reply(entry, *issued, ticket);
+  } else {
+    shards_.issue_reply(entry, *issued, ticket);
+  }
+  listener_.handle_ticket(entry);
+}
+
+void TicketIssuer::apply_outcome(PullOutcome outcome) {
+  outcome.request.orbital_node = orbital_node_;
+  forget_proposals(outcome.request.id);
+  outcomes_.erase(outcome.request.id);
+  original_numbers_.erase(outcome.request.id);
+  book_.remove_pull(outcome.request.id);
+  listener_.handle_outcome(outcome);
+}
+
+void TicketIssuer::apply_presence_change(const TransferId& id, InboxSequence sequence) {
+  if (presence_changes_.contains(id) && presence_changes_.at(id) == sequence) presence_changes_.erase(id);
+  listener_.handle_presence_change(id, sequence);
+}
+
+void TicketIssuer::handle_store_error(const Error& error, const std::optional<PullRecord>&) {
+  context_.problems.report_problem(
+      kPullLogUnavailable,
+      {.subject = context_.get_name(orbital_node_),
+       .node = orbital_node_,
+       .message = fmt::format("new pulls wait for the archive's store: {}", error.what()),
+       .remedy = "Restore this archive node's access to the store."});
+  ground_requests_.record_store_result(error);
+}
+
+void TicketIssuer::forget_proposals(const TransferId& id) {
+  if (const auto number = preordered_numbers_.extract(id)) preordered_pulls_.erase({number.mapped(), id});
+  orphaned_ids_.erase(id);
+}
+
+}  // namespace obt

@@ -1,0 +1,127 @@
+// Proposes the tickets and outcomes of one orbital node's pulls, and applies those that the log has decided.
+#pragma once
+
+#include "archive/object_store/log_follower.h"
+#include "archive/status/source_tracker.h"
+#include "custody/order/ticket_book.h"
+#include "roles/common/pull/messages.h"
+#include "roles/gateway/pull/ground_requests.h"
+#include "roles/gateway/pull/pull_log_locator.h"
+#include "roles/gateway/pull/shard_server.h"
+
+namespace obt {
+
+// A key of RecordTable::kPull. The value is the stream's last request, or without a stream the log position.
+struct PullLogRecordKey {
+  NodeId orbital_node = kNoNode;
+  std::string stream;
+
+  OBT_FIELDS(orbital_node, stream)
+};
+
+class TicketListener {
+ public:
+  virtual ~TicketListener() = default;
+  // Whether this gateway may now decide which of the node's own requests comes next.
+  virtual bool may_order_requests(NodeId orbital_node, const std::string& stream) const = 0;
+  virtual void handle_ticket(CustodyEntry& entry) = 0;
+  virtual void handle_outcome(const PullOutcome& outcome) = 0;
+  virtual void handle_presence_change(const TransferId& id, InboxSequence sequence) = 0;
+  virtual void handle_log_advance(NodeId orbital_node, bool is_own_record) = 0;
+  virtual void handle_log_end(NodeId orbital_node) = 0;
+};
+
+class TicketIssuer final : private LogClient<PullRecord> {
+ public:
+  TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher& statuses, const Catalog& catalog,
+               const SourceTracker& sources, ShardServer& shards, TicketListener& listener,
+               PullLogLocator& locator, NodeId orbital_node);
+
+  void restore_record(const std::string& stream, ByteView value);
+  void restore_ticket(const CustodyEntry& entry, std::uint64_t number);
+
+  void submit_ground_request(Manifest request, const Submission& submission, StatusCallback callback,
+                             ErrorCallback error_callback);
+  void add_request(const CustodyEntry& entry);  // Call it again when the node turns out to have lost it.
+  void add_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time);
+  void add_presence_change(const TransferId& id, InboxSequence sequence);
+  void finalize_content(const TransferId& id);  // It is provisional, or its object has been put.
+  // Lets the request follow previous_request, if that is its stream's last. Returns whether it is.
+  bool confirm_previous_request(const CustodyEntry& entry, const std::optional<TransferId>& previous_request);
+  // The node has passed last_number without this pull. If the pull is pending, the store has lost tickets.
+  void renumber_stream(const TransferId& id, std::uint64_t last_number);
+  // Calls back after a new read has reached the log's end. It replaces a waiting callback for `id`.
+  void call_after_read(const TransferId& id, std::function<void()> callback);
+
+  // Whether the pull has a ticket, and a record that the log has lost may have had an earlier one.
+  bool may_follow_lost_ticket(const CustodyEntry& entry) const;
+  bool has_preordered_request(const std::string& stream) const;
+  bool is_known_to_node(const CustodyEntry& entry) const;  // The node's current process has said so.
+  std::uint64_t get_last_number() const { return last_number_; }
+  const TicketBook& get_book() const { return book_; }
+  LogFollower<PullRecord>& get_follower() { return follower_; }
+  const LogFollower<PullRecord>& get_follower() const { return follower_; }
+
+ private:
+  std::optional<PullRecord> propose_record() override;
+  std::string locate_log(const std::string& key, const LogPosition& position) const override {
+    return locator_.locate_log(node_config_, key, position);
+  }
+  void complete_record(PullRecord& record) const override;
+  void apply_records(const LogSegment<PullRecord>& segment) override;
+  void handle_log_end() override { listener_.handle_log_end(orbital_node_); }
+  void handle_store_error(const Error& error, const std::optional<PullRecord>& uncertain_record) override;
+
+  IssuedTicket describe_ticket(const TransferId& id, std::uint64_t number = 0) const;
+  void mark_passed_tickets(const std::string& stream, std::uint64_t last_number);
+  std::uint64_t get_epoch_base() const;  // Every ticket of this epoch has a higher number.
+  bool has_log_gap() const;              // Whether this epoch has accepted the loss of single records.
+  void propose_renumbering(PullRecord& record);
+  using NumberedPulls = std::vector<std::pair<std::uint64_t, TransferId>>;
+  NumberedPulls list_later_tickets(const std::string& stream, std::uint64_t lost_number) const;
+  void preorder_named_requests();
+  bool is_overtaken(const CustodyEntry& entry) const;
+  void propose_requests(PullRecord& record) const;
+  void propose_last_request(PullRecord& record, const Manifest& request) const;
+  void propose_refusals(PullRecord& record) const;
+  void propose_outcomes(PullRecord& record) const;
+  void propose_contents(PullRecord& record);
+  std::optional<TransferId> find_unticketed_pull(const std::string& stream, const PullRecord& record) const;
+  CustodyEntry* ensure_entry(const IssuedTicket& ticket);
+  void apply_content(const IssuedTicket& ticket);
+  void apply_ticket(const IssuedTicket& ticket);
+  void issue_reply(const IssuedTicket& ticket);
+  void apply_outcome(PullOutcome outcome);
+  void apply_presence_change(const TransferId& id, InboxSequence sequence);
+  void forget_proposals(const TransferId& id);
+
+  NodeContext& context_;
+  Ledger& ledger_;
+  const Catalog& catalog_;
+  const SourceTracker& sources_;
+  ShardServer& shards_;
+  TicketListener& listener_;
+  PullLogLocator& locator_;
+  NodeId orbital_node_;
+  const NodeConfig node_config_ = context_.cluster.get_node(orbital_node_);  // For worker threads.
+  TicketBook book_;
+  std::uint64_t last_number_ = 0;
+  LogFollower<PullRecord> follower_;
+  std::map<TransferId, std::function<void()>> next_read_callbacks_;
+  std::map<TransferId, std::function<void()>> current_read_callbacks_;
+
+  // What this gateway has yet to get into the log.
+  GroundRequests ground_requests_;
+  // Requests that the node has put in order without this log, with the numbers that they had there.
+  std::map<TransferId, std::uint64_t> preordered_numbers_;
+  std::set<std::pair<std::uint64_t, TransferId>> preordered_pulls_;  // The same, by number.
+  std::set<TransferId> orphaned_ids_;                    // Requests without a ticket that the node has lost.
+  std::map<std::string, std::uint64_t> passed_numbers_;  // By stream. Its tickets must move above the number.
+  std::map<TransferId, std::uint64_t> original_numbers_;  // Of pending tickets of earlier epochs.
+  std::map<TransferId, PullOutcome> outcomes_;
+  std::map<TransferId, InboxSequence> presence_changes_;
+  std::set<TransferId> finalized_ids_;
+  GatewayNames gateway_names_;  // For complete_record(), which cannot read the cluster on its thread.
+};
+
+}  // namespace obt

@@ -1,0 +1,55 @@
+// Decides that a push has failed: its source has lost a range, and every ground node has answered that it has
+// no copy or is decommissioned. A silent node keeps the push waiting, for any length of time.
+#pragma once
+
+#include "archive/status/source_tracker.h"
+#include "roles/gateway/push/decommission_list.h"
+
+namespace obt {
+
+class FailureDetector {
+ public:
+  FailureDetector(NodeContext& context, PeerTable& peers, Ledger& ledger, ClaimTracker& claims,
+                  ClaimAuditor& auditor, SourceTracker& sources, DecommissionList& decommissions,
+                  std::function<bool()> is_catalog_current);
+
+  // Whether the orbital node no longer knows the push, or is decommissioned.
+  bool has_source_lost(const CustodyEntry& entry) const;
+  std::optional<Reason> find_failure(const TransferId& id) const;  // It is withdrawn if a copy is found.
+  // Set while only silent nodes can have the missing ranges.
+  std::optional<Reason> find_wait_reason(const TransferId& id) const;
+  void record_invalid_signature(NodeId custodian, CustodyEntry& entry);  // Its manifest is no copy.
+  void record_permanent_failure(CustodyEntry& entry, const Reason& reason);
+
+  ObserverList<CustodyEntry&> change_observers;  // One of those results has changed.
+
+ private:
+  // A push has one while its source lacks a range.
+  struct CopySearch {
+    bool is_source_lost = false;
+    bool has_manifest = false;
+    std::optional<Reason> result;
+
+    bool operator==(const CopySearch&) const = default;
+  };
+
+  void evaluate_entry(CustodyEntry& entry);
+  std::optional<Reason> explain_missing_ranges(const CustodyEntry& entry) const;
+  void set_waiting(const CustodyEntry& entry, const std::optional<Reason>& reason);
+
+  NodeContext& context_;
+  PeerTable& peers_;
+  Ledger& ledger_;
+  ClaimAuditor& auditor_;
+  const SourceTracker& sources_;
+  DecommissionList& decommissions_;
+  std::function<bool()> is_catalog_current_;
+  std::map<TransferId, CopySearch> searches_;
+  std::set<TransferId> waiting_ids_;
+  EntryTable<std::optional<Reason>> permanent_failures_{ledger_};
+  EntryTable<std::set<NodeId>> invalid_manifest_holders_{ledger_};
+  LedgerScan scan_{context_.loop, ledger_, std::bind_front(&FailureDetector::evaluate_entry, this)};
+  Timer rescan_timer_{context_.loop, [this] { scan_.start(); }};
+};
+
+}  // namespace obt

@@ -1,0 +1,234 @@
+#include "roles/gateway/push/ground_survey.h"
+
+#include "archive/status/status_text.h"
+#include "custody/store/node_records.h"
+#include "format/plan/pass.h"
+
+namespace obt {
+namespace {
+
+// A node counts as silent once its contact has been closed, or a query has been open, for this long.
+constexpr Duration kContactOpeningTime = 1s;
+constexpr Duration kReplyTime = 10s;
+constexpr Duration kSilenceDetectionDelay = 10s;  // Of a dormant contact.
+constexpr Duration kPushCheckInterval = 1s;
+constexpr Duration kDiskCheckInterval = 1h;  // The problem disk_replaced lasts 24 hours.
+constexpr std::size_t kMaximumSearchedPasses = 256;
+constexpr std::string_view kFirstStartTimeRecord = "first_start_time";
+
+MonotonicTime convert_to_monotonic_time(const NodeContext& context, WallTime past_time) {
+  const WallTime now = context.get_wall_time();
+  return context.get_time() - (now - std::min(past_time, now));
+}
+
+// Returns when a gateway first started with this disk, and records the current time at that first start.
+MonotonicTime ensure_first_start_time(const NodeContext& context) {
+  const auto first_start_time = read_node_record<WallTime>(context.store, kFirstStartTimeRecord);
+  if (first_start_time >= kEarliestSetClock) return convert_to_monotonic_time(context, first_start_time);
+  put_node_record(context.store, kFirstStartTimeRecord, context.get_wall_time());
+  return context.get_time();
+}
+
+bool is_disk_replaced(const NodeContext& context) {
+  return std::ranges::any_of(context.problems.list_problems(/*maximum_example_count=*/0),
+                             [](const ProblemGroup& group) { return group.kind == "disk_replaced"; });
+}
+
+// Records and returns the earliest possible first start, for a gateway that lost the true one with its disk.
+MonotonicTime reset_first_start_time(const NodeContext& context) {
+  const WallTime first_start_time = kEarliestSetClock;
+  put_node_record(context.store, kFirstStartTimeRecord, first_start_time);
+  return convert_to_monotonic_time(context, first_start_time);
+}
+
+}  // namespace
+
+GroundSurvey::GroundSurvey(const NodeContext& context, PeerTable& peers, MessageRouter& router,
+                           Ledger& ledger, BundleReceiver& receiver, DecommissionList& decommissions)
+    : context_(context),
+      peers_(peers),
+      router_(router),
+      ledger_(ledger),
+      receiver_(receiver),
+      decommissions_(decommissions),
+      start_time_(ensure_first_start_time(context)) {
+  router_.add_handler<SurveyReply>(std::bind_front(&GroundSurvey::handle_reply, this));
+  receiver_.invalid_signature_observers.add_observer([this](NodeId, const CustodyEntry& entry) {
+    if (entry.direction == Direction::kPush) unverified_ids_[entry.orbital_node].insert(entry.id);
+  });
+  disk_check_timer_.arm_after(kDiskCheckInterval);
+  decommissions_.change_observers.add_observer([this] { evaluation_timer_.arm_after(0s); });
+  peers_.contact_observers.add_observer([this](NodeId node, ContactState) {
+    for (auto& [orbital_node, survey] : surveys_) {
+      if (!survey.open_queries.contains(node)) continue;
+      survey.open_queries.at(node).start_time = context_.get_time();
+      queries_.add_item(node, orbital_node);
+      evaluation_timer_.arm_after(0s);
+    }
+  });
+}
+
+void GroundSurvey::start_survey(const SurveyRequest& request) {
+  surveys_[request.orbital_node].request = request;
+  for (const NodeId node : peers_.list_other_ground_nodes())
+    open_query(node, request.orbital_node, std::nullopt);
+  evaluation_timer_.arm_after(0s);
+}
+
+void GroundSurvey::cancel_survey(NodeId orbital_node) {
+  const auto survey = surveys_.extract(orbital_node);
+  if (!survey) return;
+  for (const auto& [node, query] : survey.mapped().open_queries) queries_.remove_item(node, orbital_node);
+  if (!survey.mapped().awaited_silent_nodes.empty() || survey.mapped().awaited_push)
+    wait_observers.notify_observers(orbital_node);
+}
+
+std::vector<NodeId> GroundSurvey::list_awaited_silent_nodes(NodeId orbital_node) const {
+  const auto survey = surveys_.find(orbital_node);
+  return survey == surveys_.end() ? std::vector<NodeId>() : survey->second.awaited_silent_nodes;
+}
+
+// An unrecorded pass is no evidence of a lost disk: the node may only have been switched off.
+std::optional<Reason> GroundSurvey::find_wait_reason(NodeId orbital_node) const {
+  const std::vector<NodeId> silent_nodes = list_awaited_silent_nodes(orbital_node);
+  if (silent_nodes.empty()) {
+    if (!surveys_.contains(orbital_node) || !surveys_.at(orbital_node).awaited_push) return std::nullopt;
+    return Reason{ReasonCode::kWaitingForPredecessor,
+                  fmt::format("waiting for push {}, whose stream is unknown because its manifest is signed "
+                              "with a key that was replaced",
+                              to_string(*surveys_.at(orbital_node).awaited_push))};
+  }
+  const std::string name = context_.get_name(orbital_node);
+  const std::string cause = surveys_.at(orbital_node).request.scope == SurveyScope::kUnrecordedPasses
+                                ? fmt::format(
+                                      "has not reported whether it received transfers in a planned pass that "
+                                      "{} has no record of, for example because it was off",
+                                      name)
+                                : fmt::format("may hold earlier transfers that {} lost with its disk", name);
+  return Reason{ReasonCode::kWaitingForSilentNode,
+                fmt::format("waiting for {}, which {}", format_node_names(context_, silent_nodes), cause)};
+}
+
+std::string GroundSurvey::format_remedy(NodeId orbital_node) const {
+  const Survey& survey = surveys_.at(orbital_node);
+  const std::string gateway_name = context_.get_name(context_.self);
+  if (survey.awaited_silent_nodes.empty()) {
+    return fmt::format("restore the earlier keys of {} on every node, or run: obt abandon {} --node {}",
+                       context_.get_name(orbital_node), to_string(*survey.awaited_push), gateway_name);
+  }
+  return fmt::format("restore {0}, or if it is gone for good run: obt decommission {0} --node {1}",
+                     context_.get_name(survey.awaited_silent_nodes.front()), gateway_name);
+}
+
+void GroundSurvey::open_query(NodeId node, NodeId orbital_node, const std::optional<TransferId>& after_id) {
+  surveys_.at(orbital_node).open_queries[node] = {{++last_nonce_, orbital_node, after_id},
+                                                  context_.get_time()};
+  queries_.add_item(node, orbital_node);
+}
+
+void GroundSurvey::send_queries(NodeId node, const std::vector<NodeId>& orbital_nodes) {
+  if (!peers_.is_open(node)) return;
+  for (const NodeId orbital_node : orbital_nodes)
+    router_.send_message<SurveyQuery>(node, surveys_.at(orbital_node).open_queries.at(node));
+}
+
+GroundSurvey::OpenQuery* GroundSurvey::find_query(NodeId node, const SurveyReply& reply) {
+  const auto survey = surveys_.find(reply.orbital_node);
+  if (survey == surveys_.end()) return nullptr;
+  const auto query = survey->second.open_queries.find(node);
+  return query != survey->second.open_queries.end() && query->second.nonce == reply.nonce ? &query->second
+                                                                                          : nullptr;
+}
+
+void GroundSurvey::handle_reply(const MessageOrigin& origin, const SurveyReply& reply) {
+  if (find_query(origin.node, reply) == nullptr) return;
+  const SurveyReply page{.nonce = reply.nonce, .orbital_node = reply.orbital_node, .last_id = reply.last_id};
+  receiver_.receive_manifests(origin.node, reply.manifests, [this, node = origin.node, page] {
+    OpenQuery* query = find_query(node, page);
+    if (query == nullptr) return;
+    if (page.last_id > query->after_id) return open_query(node, page.orbital_node, page.last_id);
+    queries_.remove_item(node, page.orbital_node);
+    surveys_.at(page.orbital_node).open_queries.erase(node);
+    evaluation_timer_.arm_after(0s);
+  });
+}
+
+bool GroundSurvey::is_awaited(const SurveyRequest& request, NodeId silent_node) const {
+  if (request.scope != SurveyScope::kUnrecordedPasses) return request.scope == SurveyScope::kAllNodes;
+  return std::ranges::any_of(request.headers, [&](const ChainHeader& header) {
+    return has_unrecorded_pass(request.orbital_node, header, silent_node);
+  });
+}
+
+// Whether the plan has a whole pass over the station, during its silence, of which the disk knows nothing.
+bool GroundSurvey::has_unrecorded_pass(NodeId orbital_node, const ChainHeader& header, NodeId station) const {
+  const WallTime now = context_.get_wall_time();
+  const Duration silence = peers_.get_silence(station);
+  // A silence that this process has not seen begin may be of any age. But a new node's plan may have old
+  // passes, so for an empty disk only the passes since this gateway's first start count.
+  const Duration uptime = peers_.get_state_age(context_.self);
+  WallTime silence_start = now - silence - kSilenceDetectionDelay;
+  if (silence >= uptime) {
+    silence_start = header.recorded_time != WallTime()
+                        ? header.recorded_time
+                        : now - (context_.get_time() - start_time_) - kSilenceDetectionDelay;
+  }
+  const WallTime start_time =
+      header.start_time < std::max(header.recorded_time, kEarliestSetClock) ? now : header.start_time;
+  const std::vector<Pass> passes = list_upcoming_passes(
+      *context_.plan, orbital_node, std::max(silence_start, header.recorded_time), kMaximumSearchedPasses);
+  return std::ranges::any_of(passes, [&](const Pass& pass) {
+    return pass.station == station && pass.start > header.recorded_time && pass.end <= start_time;
+  });
+}
+
+std::optional<TransferId> GroundSurvey::find_unverified_push(NodeId orbital_node) {
+  std::set<TransferId>& ids = unverified_ids_[orbital_node];
+  std::erase_if(ids, [this](const TransferId& id) {
+    const CustodyEntry* entry = ledger_.find_entry(id);
+    return entry == nullptr || entry->manifest || entry->is_abandonment_requested;
+  });
+  return ids.empty() ? std::nullopt : std::optional(*ids.begin());
+}
+
+void GroundSurvey::update_start_time() {
+  if (is_disk_replaced(context_)) start_time_ = reset_first_start_time(context_);
+  disk_check_timer_.arm_after(kDiskCheckInterval);
+}
+
+void GroundSurvey::evaluate_surveys() {
+  if (!surveys_.empty()) update_start_time();
+  for (auto next = surveys_.begin(); next != surveys_.end();) {
+    auto& [orbital_node, survey] = *next++;
+    std::vector<NodeId> silent_nodes;
+    bool have_all_answered = true;
+    bool is_reply_due = false;
+    for (const auto& [node, query] : survey.open_queries) {
+      if (decommissions_.is_out_of_service(node)) continue;
+      have_all_answered = false;
+      const Duration time_to_silence = peers_.is_open(node)
+                                           ? query.start_time + kReplyTime - context_.get_time()
+                                           : kContactOpeningTime - peers_.get_silence(node);
+      if (time_to_silence > 0s) {
+        is_reply_due = true;
+        evaluation_timer_.arm_after(time_to_silence);
+      } else if (is_awaited(survey.request, node)) {
+        silent_nodes.push_back(node);
+      }
+    }
+    const std::optional<TransferId> push_id = survey.request.scope == SurveyScope::kReachableNodes
+                                                  ? std::nullopt
+                                                  : find_unverified_push(orbital_node);
+    if (push_id) evaluation_timer_.arm_after(kPushCheckInterval);
+    if (!is_reply_due && silent_nodes.empty() && !push_id) {
+      ledger_.call_after_events(std::bind_front(survey.request.callback, have_all_answered));
+      cancel_survey(orbital_node);
+    } else if (survey.awaited_silent_nodes != silent_nodes || survey.awaited_push != push_id) {
+      survey.awaited_silent_nodes = silent_nodes;
+      survey.awaited_push = push_id;
+      wait_observers.notify_observers(orbital_node);
+    }
+  }
+}
+
+}  // namespace obt

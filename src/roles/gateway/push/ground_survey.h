@@ -1,0 +1,66 @@
+// Fetches from the other ground nodes the manifests that show how far an orbital node's chains reach.
+// No timeout ends the wait for a node that may hold older pushes: only its answer or an operator does.
+#pragma once
+
+#include "archive/publication/publisher.h"
+#include "custody/ledger/bundle_receiver.h"
+#include "custody/messaging/outbox.h"
+#include "roles/common/push/messages.h"
+#include "roles/gateway/push/decommission_list.h"
+
+namespace obt {
+
+class GroundSurvey {
+ public:
+  GroundSurvey(const NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+               BundleReceiver& receiver, DecommissionList& decommissions);
+
+  // See PublisherClient. The ledger has delivered the events of the manifests when the callback runs.
+  void start_survey(const SurveyRequest& request);
+  void cancel_survey(NodeId orbital_node);
+  std::vector<NodeId> list_awaited_silent_nodes(NodeId orbital_node) const;
+  // Set while that list is not empty, or a push of the node has only a manifest with an invalid signature.
+  std::optional<Reason> find_wait_reason(NodeId orbital_node) const;
+  std::string format_remedy(NodeId orbital_node) const;  // Requires a wait reason.
+
+  ObserverList<NodeId> wait_observers;  // That reason has changed for the orbital node.
+
+ private:
+  struct OpenQuery : SurveyQuery {
+    MonotonicTime start_time;
+  };
+  struct Survey {
+    SurveyRequest request;
+    std::map<NodeId, OpenQuery> open_queries;
+    std::vector<NodeId> awaited_silent_nodes;
+    std::optional<TransferId> awaited_push;
+  };
+
+  void open_query(NodeId node, NodeId orbital_node, const std::optional<TransferId>& after_id);
+  void send_queries(NodeId node, const std::vector<NodeId>& orbital_nodes);
+  void handle_reply(const MessageOrigin& origin, const SurveyReply& reply);
+  OpenQuery* find_query(NodeId node, const SurveyReply& reply);
+  bool is_awaited(const SurveyRequest& request, NodeId silent_node) const;
+  bool has_unrecorded_pass(NodeId orbital_node, const ChainHeader& header, NodeId station) const;
+  std::optional<TransferId> find_unverified_push(NodeId orbital_node);
+  void update_start_time();
+  void evaluate_surveys();
+
+  const NodeContext& context_;
+  PeerTable& peers_;
+  MessageRouter& router_;
+  Ledger& ledger_;
+  BundleReceiver& receiver_;
+  DecommissionList& decommissions_;
+  MonotonicTime start_time_ = context_.get_time();
+  std::map<NodeId, Survey> surveys_;
+  std::map<NodeId, std::set<TransferId>> unverified_ids_;  // By orbital node.
+  std::uint64_t last_nonce_ = 0;
+  Timer disk_check_timer_{context_.loop, [this] { update_start_time(); }};
+  Timer evaluation_timer_{context_.loop, [this] { evaluate_surveys(); }};
+  // Its items are the orbital nodes that a ground node has yet to answer for.
+  Outbox<NodeId> queries_{
+      context_.loop, {.batch_size = SIZE_MAX}, std::bind_front(&GroundSurvey::send_queries, this)};
+};
+
+}  // namespace obt

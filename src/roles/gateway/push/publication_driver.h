@@ -1,0 +1,115 @@
+// Feeds a gateway's pushes to the publisher, and releases them once they are decided.
+#pragma once
+
+#include "archive/publication/archive.h"
+#include "archive/recovery/log_recovery.h"
+#include "archive/status/status_publisher.h"
+#include "roles/gateway/push/failure_detector.h"
+#include "roles/gateway/push/ground_survey.h"
+
+namespace obt {
+
+// Whether a gateway needs no copy of the transfer: it is final, and the archive has not lost its file.
+bool can_release_copies(const Catalog& catalog, const TransferId& id);
+
+class PublicationDriver final : private PublisherClient {
+ public:
+  PublicationDriver(const PublisherEnvironment& environment, Archive& archive, const NodeContext& context,
+                    PeerTable& peers, Ledger& ledger, Catalog& catalog, StatusPublisher& statuses,
+                    FailureDetector& failures, GroundSurvey& survey, DecommissionList& decommissions,
+                    ArchiveMonitor& monitor);
+
+  Publisher& get_publisher() const { return *publisher_; }
+  CatalogIndexer& get_indexer() { return indexer_; }
+  const LogRecovery& get_recovery() const { return recovery_; }
+  bool is_catching_up() const { return !indexer_.is_complete() || !recovery_.is_finished(); }
+  // False from a rollback until the catalog says which files the store has lost. For a push, also false
+  // while this process cannot have noticed a rollback.
+  bool may_release_transfer(Direction direction, NodeId orbital_node) const;
+  void refresh_catalog(const std::string& node_name, std::function<void()> callback);  // See Engine.
+  void handle_recovery(NodeId gateway, std::uint64_t epoch);
+  void abandon_predecessors(CustodyEntry& entry);
+  void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
+
+  ObserverList<NodeId> chain_observers;  // The log has decided chains of the orbital node.
+  // The push is the first of its stream, and waits for this.
+  ObserverList<const CustodyEntry&, ObstacleKind> obstacle_observers;
+  ObserverList<const PublicationOutcome&> outcome_observers;
+  ObserverList<const CustodyEntry&> corruption_observers;  // Ranges failed verification and were dropped.
+  ObserverList<CustodyEntry&> missing_base_observers;
+  // The store has no space or no free key for the push; or with nullopt, that has ended.
+  ObserverList<const CustodyEntry&, const std::optional<Reason>&> blockage_observers;
+
+ private:
+  void handle_outcome(const PublicationOutcome& outcome) override;
+  bool has_outcome(const TransferId& id) const override { return can_release_copies(catalog_, id); }
+  void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) override;
+  void handle_failure(const TransferId& id, const std::string& reason) override;
+  void handle_local_copy_mismatch(const TransferId&) override {}
+  void handle_missing_base(const TransferId& id) override;
+  void handle_store_error(NodeId orbital_node, const std::optional<TransferId>& id,
+                          const std::optional<Error>& error) override;
+  std::size_t get_history_capacity() const override { return kRecentStatusCount; }
+  void load_outcomes(const std::vector<TransferId>& ids, const std::function<void()>& callback) override;
+  std::uint64_t get_missing_sequence(const TransferId& id) const override {
+    return catalog_.find_status(id).value_or(TransferStatus()).sequence;
+  }
+  std::uint64_t get_predecessor_sequence(const Manifest& manifest) const override {
+    return catalog_.find_status(manifest.predecessor.value()).value_or(TransferStatus()).sequence;
+  }
+  bool is_sequence_used(const std::string& node_name, const std::string& stream,
+                        std::uint64_t sequence) const override;
+  bool is_owner(NodeId orbital_node) const override {
+    return peers_.select_gateway(orbital_node) == context_.self;
+  }
+  bool is_decommissioned(NodeId orbital_node) const override {
+    return decommissions_.is_decommissioned(orbital_node);
+  }
+  std::vector<NodeId> list_unrecovered_gateways() const override;
+  void start_survey(const SurveyRequest& request) override { survey_.start_survey(request); }
+  void cancel_survey(NodeId orbital_node) override { survey_.cancel_survey(orbital_node); }
+  void handle_chain_decisions(NodeId orbital_node) override;
+  void handle_obstacle(NodeId orbital_node, const TransferId& id, const Obstacle& obstacle) override;
+
+  void refresh_logs();
+  bool has_failed_recovery(const CustodyEntry& entry) const;
+  void update_publisher(CustodyEntry& entry);
+  void update_missing_push(CustodyEntry& entry);
+  void track_missing_push(const TransferId& id);
+  void track_lost_predecessor(const CustodyEntry& entry);
+  void handle_failure_change(CustodyEntry& entry);
+  void supply_failed_pushes(const CustodyEntry& source);
+  void release_transfer(const TransferId& id);
+  void release_if_deleted(const CustodyEntry& entry);
+  void read_stored_status(const TransferId& id, const std::function<void(const TransferStatus&)>& callback);
+
+  const NodeContext& context_;
+  PeerTable& peers_;
+  Ledger& ledger_;
+  Catalog& catalog_;
+  StatusPublisher& statuses_;
+  FailureDetector& failures_;
+  GroundSurvey& survey_;
+  const DecommissionList& decommissions_;
+  ArchiveMonitor& monitor_;
+  StoredEntryTable<bool> predecessor_abandonments_{ledger_, RecordSection::kPredecessorAbandonment};
+  std::unique_ptr<Publisher> publisher_;
+  CatalogIndexer indexer_;
+  LogRecovery recovery_;
+  std::set<std::pair<Sha256Digest, TransferId>> failed_pushes_;
+  LedgerScan supply_scan_{context_.loop, ledger_,
+                          std::bind_front(&PublicationDriver::supply_failed_pushes, this)};
+  LedgerScan ownership_scan_{context_.loop, ledger_,
+                             std::bind_front(&PublicationDriver::update_publisher, this)};
+  LedgerScan release_scan_{context_.loop, ledger_, [this](CustodyEntry& entry) {
+                             release_if_deleted(entry);
+                             if (entry.direction == Direction::kPush && has_outcome(entry.id))
+                               release_transfer(entry.id);
+                           }};
+  LedgerScan loss_scan_{context_.loop, ledger_,
+                        std::bind_front(&PublicationDriver::track_lost_predecessor, this)};
+  LedgerScan status_scan_{context_.loop, ledger_,
+                          [this](CustodyEntry& entry) { statuses_.schedule_update(entry.id); }};
+};
+
+}  // namespace obt

@@ -1,0 +1,391 @@
+#include "roles/node/engine.h"
+
+#include "archive/object_store/identity_record.h"
+#include "archive/publication/gateway_store.h"
+#include "archive/recovery/receipt_issuer.h"
+#include "archive/status/pass_auditor.h"
+#include "archive/status/pass_problems.h"
+#include "archive/status/reachability_monitor.h"
+#include "base/platform/directory_access.h"
+#include "custody/ledger/disk_probe.h"
+#include "custody/ledger/gateway_handover.h"
+#include "custody/messaging/disk_monitor.h"
+#include "roles/common/plan_broadcast.h"
+#include "roles/common/plan_issuer.h"
+#include "roles/gateway/gateway_role.h"
+#include "roles/node/heap_prefaulter.h"
+#include "roles/node/transmit_inhibit.h"
+#include "roles/node/write_watchdog.h"
+#include "roles/orbital/orbital_role.h"
+#include "roles/station/station_role.h"
+
+namespace obt {
+namespace {
+
+// A gateway that starts beacons to the stations, whose dormant contacts have not noticed its restart.
+constexpr Duration kAnnouncementDuration = 2s;
+
+std::unique_ptr<CustodyStore> open_store(const EngineEnvironment& environment, ProblemRegistry& problems) {
+  const NodeConfig& node = environment.cluster.get_node(environment.self);
+  std::unique_ptr<CustodyStore> store =
+      open_custody_store({.directory = node.data_directory,
+                          .use_ingest_threads = environment.use_ingest_threads,
+                          .problems = &problems},
+                         environment.file_system, environment.loop);
+  if (node.role != Role::kArchive) return store;
+  // An unmounted store lacks this directory.
+  const auto is_disk_shared =
+      std::bind_front(is_same_device, std::ref(environment.file_system), node.data_directory,
+                      (Path(environment.cluster.archive.store) / kIdentityKey).parent_path());
+  return open_gateway_store(std::move(store), environment.archive->get_object_store(), node, environment.loop,
+                            problems, is_disk_shared);
+}
+
+// No node can verify or route the transfers of an id that the cluster file lacks.
+void report_stranded_transfers(const NodeContext& context, Ledger& ledger) {
+  constexpr ProblemKind kTransfersStranded{"transfers_stranded", Severity::kCritical};
+  for (const NodeId node : context.cluster.list_nodes(Role::kOrbital))
+    context.problems.clear_problem(kTransfersStranded, std::to_string(node));
+  std::map<NodeId, std::size_t> counts;
+  for (const auto& [id, entry] : ledger.get_entries()) {
+    if (!context.is_orbital(entry.orbital_node)) ++counts[entry.orbital_node];
+  }
+  for (const auto& [node, count] : counts) {
+    context.problems.report_problem(
+        kTransfersStranded,
+        {.subject = std::to_string(node),
+         .message = fmt::format("{} unfinished transfers belong to node id {}, which the cluster file lacks",
+                                count, node),
+         .remedy = "Run the ground nodes with the previous cluster file and keys until these transfers are "
+                   "final."});
+  }
+}
+
+class NodeEngine final : public Engine {
+ public:
+  explicit NodeEngine(const EngineEnvironment& environment)
+      : store_(open_store(environment, problems_)),
+        catalog_(*store_, environment.cluster, environment.loop, problems_, environment.catalog),
+        agent_({{environment.cluster, environment.self, environment.random.draw_value<BootId>(),
+                 environment.keys, environment.loop, environment.random, environment.link_threads, problems_},
+                *store_,
+                environment.trace,
+                environment.initial_plan}),
+        plans_(agent_.context, agent_.peers, agent_.router, agent_.signals, agent_.receiver, agent_.flows,
+               environment.plan_file_error),
+        disk_monitor_(agent_.context, agent_.peers, agent_.router, environment.directory_fingerprint,
+                      environment.handle_old_disk),
+        role_(create_role(environment)) {
+    agent_.context.policy = role_.get();
+    report_stranded_transfers(agent_.context, agent_.ledger);
+    start_plan_exchange(environment);
+    const auto set_link_plan = [this] { agent_.link->set_plan(plans_.get_local_plan()); };
+    set_link_plan();
+    plans_.change_observers.add_observer(set_link_plan);
+    store_->get_integrity().start_scrubbing(std::bind_front(&NodeEngine::handle_scrub_result, this));
+    request_gateway_contacts();
+    start_monitors();
+  }
+
+  void begin_push(const Submission& submission, std::function<void(PushStart)> callback) override {
+    get_push_intake().begin_push(submission, callback);
+  }
+  void extend_push(const std::shared_ptr<PushWriter>& writer, std::uint64_t total_bytes,
+                   std::function<void(std::optional<TransferStatus>)> callback) override {
+    get_push_intake().extend_push(writer, total_bytes, callback);
+  }
+  void commit_push(const std::shared_ptr<PushWriter>& writer, StatusCallback callback) override {
+    get_push_intake().commit_push(writer, callback);
+  }
+  void cancel_push(const std::shared_ptr<PushWriter>& writer) override {
+    get_push_intake().cancel_push(writer);
+  }
+
+  void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
+                   ErrorCallback error_callback) override {
+    get_endpoint("pull").submit_pull(orbital_node, submission, std::move(callback),
+                                     std::move(error_callback));
+  }
+  void abandon_transfer(const Abandonment& request, StatusCallback callback,
+                        ErrorCallback error_callback) override {
+    get_endpoint("abandon").abandon_transfer(request, std::move(callback), std::move(error_callback));
+  }
+  void abandon_predecessors(const Abandonment& request, StatusCallback callback,
+                            ErrorCallback error_callback) override {
+    const std::optional<TransferStatus> status = catalog_.find_status(request.id);
+    if (status && !is_final(status->state) && status->direction == Direction::kPush && !status->position) {
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          "the position of push {} is not known, because its manifest has not arrived or is from release "
+          "0.2.0; abandon its predecessors by their ids",
+          to_string(request.id));
+    }
+    get_endpoint("abandon").abandon_predecessors(request, std::move(callback), std::move(error_callback));
+  }
+  ShardUsageReader create_shard_usage_reader() override {
+    return get_role<GatewayRole>("rm", "an archive node").get_shard_collector().create_usage_reader();
+  }
+  DeferredShardDeletions& get_deferred_shard_deletions() override {
+    return get_role<GatewayRole>("rm", "an archive node").get_deferred_shard_deletions();
+  }
+  void decommission_node(NodeId node, EventLoop::Completion completion) override {
+    get_role<GatewayRole>("decommission", "an archive node").decommission_node(node, std::move(completion));
+  }
+  void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
+                    ErrorCallback error_callback) override {
+    get_endpoint("priority").set_priority(id, priority, std::move(callback), std::move(error_callback));
+  }
+
+  void load_plan(const SharedPlan& plan, const PlanIssuer::LoadCallback& callback) override {
+    if (!plan_issuer_) throw make_role_error("plan load", "an archive node");
+    plan_issuer_->load_plan(plan, callback);
+  }
+  std::shared_ptr<PayloadReader> open_payload(const TransferId& id, const Content& content) override {
+    const std::uint64_t held_bytes = agent_.context.store.get_durable_ranges(id).count_bytes();
+    if (held_bytes == content.payload_bytes) return agent_.context.store.open_reader(id);
+    throw Error(ErrorCode::kNotFound, "transfer {} is not visible, and this node holds {} of its {} bytes",
+                to_string(id), held_bytes, content.payload_bytes);
+  }
+  void accept_store(EventLoop::Completion completion) override {
+    if (!archive_monitor_) throw make_role_error("archive accept", "an archive node");
+    archive_monitor_->accept_store(std::move(completion));
+  }
+  bool is_store_rolled_back() const override {
+    return archive_monitor_ && !archive_monitor_->get_failed_receipts().empty();
+  }
+  std::map<std::string, std::uint64_t> list_log_ends() override {
+    return get_publication().get_publisher().list_log_ends();
+  }
+  void refresh_catalog(const std::string& node_name, std::function<void()> callback) override {
+    get_publication().refresh_catalog(node_name, std::move(callback));
+  }
+  std::optional<std::string> find_pull_log_name(NodeId orbital_node) override {
+    return get_role<GatewayRole>("pull --to", "an archive node").get_pulls().find_log_name(orbital_node);
+  }
+  void commit_changes(std::function<void()> callback) override {
+    agent_.ledger.commit_changes(std::move(callback));
+  }
+  std::uint64_t count_handover_bytes() override {
+    return get_role<StationRole>("drain", "a station").count_handover_bytes();
+  }
+  DrainState get_drain_state() override {
+    const auto& station = get_role<StationRole>("drain", "a station");
+    return {station.is_draining(), station.is_drain_pending(), station.count_handover_bytes()};
+  }
+  bool set_draining(bool is_draining) override {
+    return get_role<StationRole>("drain", "a station").set_draining(is_draining);
+  }
+  void set_inhibited(bool is_inhibited, std::function<void()> callback) override {
+    if (agent_.context.is_gateway(agent_.context.self))
+      throw make_role_error("inhibit", "an orbital node or a station");
+    inhibit_.set_inhibited(is_inhibited);
+    agent_.ledger.commit_changes(std::move(callback));
+  }
+  void handle_cluster_change() override {
+    agent_.link->set_plan(plans_.get_local_plan());
+    request_gateway_contacts();
+    agent_.peers.update_gateway_rankings();
+    plans_.handle_cluster_change();
+    report_stranded_transfers(agent_.context, agent_.ledger);
+    report_stranded_transfers(agent_.context, agent_.ledger);
+    if (plan_issuer_) plan_issuer_->report_unplanned_nodes();
+    if (plan_broadcaster_) plan_broadcaster_->update_broadcasts();
+  }
+
+  void record_revocation() override { disk_monitor_.record_revocation(); }
+  ProblemRegistry& get_problems() override { return problems_; }
+  Catalog& get_catalog() override { return catalog_; }
+  const PassHistory& get_pass_history() const override { return passes_; }
+  NodeSnapshot get_snapshot() const override {
+    const CustodyCounters& counters = agent_.context.counters;
+    std::vector<NodeSummary> summaries = role_->list_summaries();
+    summaries.front().problems = problems_.list_problems(kMaximumProblemExampleCount);
+    const ArchiveObstacle obstacle =
+        archive_monitor_ ? archive_monitor_->get_obstacle().value_or(ArchiveObstacle()) : ArchiveObstacle();
+    return {.time = agent_.get_wall_time(),
+            .plan = agent_.context.plan,
+            .nodes = std::move(summaries),
+            .peer_problems = peer_problems_.list_problems(agent_.context.cluster.nodes.size()),
+            .out_of_service_nodes = list_out_of_service_nodes(),
+            .links = agent_.link->list_statuses(),
+            .rejected_packets = agent_.link->get_rejected_packet_counts(),
+            .counters = {{"stored_bytes", counters.stored_bytes},
+                         {"pushed_file_bytes", counters.pushed_file_bytes},
+                         {"pushed_payload_bytes", counters.pushed_payload_bytes},
+                         {"duplicate_bytes", counters.duplicate_bytes},
+                         {"repair_bytes", counters.repair_bytes},
+                         {"orbital_repair_bytes", counters.orbital_repair_bytes},
+                         {"evicted_bytes", counters.evicted_bytes},
+                         {"corrupt_bytes", counters.corrupt_bytes},
+                         {"rejected_fragments", counters.rejected_fragments},
+                         {"invalid_messages", counters.invalid_messages}},
+            .is_catching_up =
+                role_->is_catching_up() || (archive_monitor_ && !archive_monitor_->is_store_identified()),
+            .store_error = obstacle.message,
+            .is_store_full = obstacle.is_store_full};
+  }
+
+ private:
+  std::unique_ptr<NodeRole> create_role(const EngineEnvironment& environment) {
+    if (!agent_.context.is_orbital(environment.self)) {
+      handover_.emplace(agent_.context, *agent_.link, agent_.peers, agent_.router, agent_.ledger,
+                        agent_.flows);
+      disk_probe_.emplace(agent_.context, agent_.peers, agent_.ledger, agent_.signals);
+    }
+    if (agent_.context.is_gateway(environment.self)) {
+      archive_monitor_ =
+          std::make_unique<ArchiveMonitor>(agent_.context, *environment.archive->get_object_store());
+      receipt_issuer_.emplace(agent_.context, agent_.peers, agent_.router, *archive_monitor_);
+      const auto restore_spill = [this] {
+        if (archive_monitor_->is_store_identified())
+          restore_spilled_payloads(*store_, std::bind_front(&NodeEngine::handle_restored_spill, this));
+      };
+      archive_monitor_->obstacle_observers.add_observer(restore_spill);
+      restore_spill();
+      write_watchdog_.emplace(agent_.context, agent_.ledger);
+      const auto update_publishing = [this] {
+        agent_.peers.set_publishing(!archive_monitor_->get_obstacle() &&
+                                    write_watchdog_->is_disk_writable() && !handover_->is_active() &&
+                                    !agent_.peers.has_failed_disk(agent_.context.self));
+      };
+      archive_monitor_->obstacle_observers.add_observer(update_publishing);
+      handover_->change_observers.add_observer(update_publishing);
+      write_watchdog_->writability_observers.add_observer(update_publishing);
+      agent_.peers.disk_failure_observers.add_observer([=](NodeId) { update_publishing(); });
+      update_publishing();
+    }
+    const RoleServices services{agent_,
+                                catalog_,
+                                plans_,
+                                passes_,
+                                storage_monitor_,
+                                environment.file_system,
+                                receipts_,
+                                archive_monitor_.get(),
+                                environment.use_ingest_threads ? count_encoder_threads() : 0};
+    if (agent_.context.is_orbital(environment.self)) return std::make_unique<OrbitalRole>(services);
+    if (agent_.context.is_station(environment.self)) return std::make_unique<StationRole>(services);
+    return std::make_unique<GatewayRole>(services, *environment.archive);
+  }
+
+  void start_plan_exchange(const EngineEnvironment& environment) {
+    NodeContext& context = agent_.context;
+    if (context.is_orbital(context.self)) plan_assembler_.emplace(context, agent_.router, plans_);
+    if (context.is_station(context.self))
+      plan_broadcaster_.emplace(context, *agent_.link, agent_.peers, plans_);
+    if (!context.is_gateway(context.self)) return;
+    plan_issuer_.emplace(context, agent_.peers, plans_, environment.archive->get_object_store());
+    // The store may be the only place that has the plan.
+    const auto read_stored_plan = [this] {
+      if (!archive_monitor_->get_obstacle()) plan_issuer_->synchronize_with_store();
+    };
+    archive_monitor_->obstacle_observers.add_observer(read_stored_plan);
+    read_stored_plan();
+    get_role<GatewayRole>("plan load", "an archive node")
+        .get_sources()
+        .summary_observers.add_observer([this](const NodeSummary& summary) {
+          plan_issuer_->handle_reported_version(summary.node, summary.plan_version);
+        });
+  }
+
+  // These contacts are how ground nodes know which gateways are reachable, and gateways which stations.
+  void request_gateway_contacts() {
+    const NodeContext& context = agent_.context;
+    for (const NodeId peer : agent_.peers.list_other_ground_nodes()) {
+      if (context.is_station(context.self) && context.is_gateway(peer)) agent_.link->maintain_contact(peer);
+      if (!context.is_gateway(context.self)) continue;
+      agent_.link->request_contact(
+          peer, context.is_gateway(peer) ? MonotonicTime::max() : agent_.get_time() + kAnnouncementDuration);
+    }
+  }
+
+  void start_monitors() {
+    const NodeContext& context = agent_.context;
+    if (context.is_gateway(context.self)) {
+      pass_problems_.emplace(context, passes_, peer_problems_);
+    } else {
+      pass_recorder_.emplace(agent_, passes_, std::bind_front(&NodeRole::get_pass_load, role_.get()));
+    }
+    if (context.is_orbital(context.self)) return;
+    reachability_.emplace(context, agent_.peers, peer_problems_,
+                          std::bind_front(&NodeRole::is_out_of_service, role_.get()));
+  }
+
+  std::set<NodeId> list_out_of_service_nodes() const {
+    std::set<NodeId> nodes;
+    for (const NodeConfig& node : agent_.context.cluster.nodes) {
+      if (role_->is_out_of_service(node.id)) nodes.insert(node.id);
+    }
+    return nodes;
+  }
+
+  void handle_scrub_result(const TransferId& id, const IntervalSet& lost_ranges) {
+    CustodyEntry* entry = agent_.ledger.find_entry(id);
+    if (entry == nullptr) return;
+    agent_.ledger.record_release(*entry, lost_ranges, TraceEventType::kDiscarded);
+    if (lost_ranges.empty()) agent_.ledger.raise_event(*entry, EntryEvent::kRangesStored);
+  }
+
+  void handle_restored_spill(const TransferId& id, const IntervalSet& recovered_ranges) {
+    if (const CustodyEntry* entry = agent_.ledger.find_entry(id))
+      agent_.ledger.record_trace(TraceEventType::kStored, *entry, kNoNode, recovered_ranges);
+    handle_scrub_result(id, {});
+  }
+
+  Error make_role_error(std::string_view operation, std::string_view required_role) const {
+    const NodeConfig& node = agent_.context.cluster.get_node(agent_.context.self);
+    return {ErrorCode::kInvalidArgument,
+            "{} requires {}, but {} has the role {}",
+            operation,
+            required_role,
+            node.name,
+            to_string(node.role)};
+  }
+  template <typename RequiredRole>
+  RequiredRole& get_role(std::string_view operation, std::string_view required_role) {
+    auto* role = dynamic_cast<RequiredRole*>(role_.get());
+    if (role == nullptr) throw make_role_error(operation, required_role);
+    return *role;
+  }
+  PushIntake& get_push_intake() { return get_role<OrbitalRole>("push", "an orbital node").get_push_intake(); }
+  PublicationDriver& get_publication() {
+    return get_role<GatewayRole>("ls", "an archive node").get_publication();
+  }
+  TransferEndpoint& get_endpoint(std::string_view operation) {
+    return get_role<TransferEndpoint>(operation, "an orbital node or an archive node");
+  }
+
+  ProblemRegistry problems_;
+  ProblemRegistry peer_problems_;  // They are not reported, because each node draws its own conclusions.
+  std::unique_ptr<CustodyStore> store_;
+  Catalog catalog_;
+  CustodyAgent agent_;
+  PlanDistributor plans_;
+  std::optional<PlanBroadcaster> plan_broadcaster_;
+  std::optional<PlanAssembler> plan_assembler_;
+  std::optional<PlanIssuer> plan_issuer_;
+  TransmitInhibit inhibit_{agent_.context, *agent_.link};
+  DiskMonitor disk_monitor_;
+  HeapPrefaulter prefaulter_{agent_, plans_};
+  StorageMonitor storage_monitor_{agent_.context, agent_.storage};
+  PassHistory passes_{agent_.context};
+  PassAuditor pass_auditor_{agent_.context, agent_.peers, passes_};
+  std::optional<PassRecorder> pass_recorder_;
+  std::optional<PassProblems> pass_problems_;
+  std::optional<ReachabilityMonitor> reachability_;
+  ReceiptKeeper receipts_{agent_.context, agent_.peers, agent_.router};
+  std::unique_ptr<ArchiveMonitor> archive_monitor_;
+  std::optional<ReceiptIssuer> receipt_issuer_;
+  std::optional<DiskProbe> disk_probe_;
+  std::optional<WriteWatchdog> write_watchdog_;
+  std::optional<GatewayHandover> handover_;
+  std::unique_ptr<NodeRole> role_;
+};
+
+}  // namespace
+
+std::unique_ptr<Engine> create_engine(const EngineEnvironment& environment) {
+  return std::make_unique<NodeEngine>(environment);
+}
+
+}  // namespace obt

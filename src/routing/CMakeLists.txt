@@ -1,1 +1,0 @@
-add_layer(routing LAYERS plan manifest)

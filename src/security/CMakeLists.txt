@@ -1,1 +1,0 @@
-add_layer(security LAYERS platform PACKAGES libsodium openssl)

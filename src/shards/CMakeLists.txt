@@ -1,1 +1,0 @@
-add_layer(shards LAYERS object_store)

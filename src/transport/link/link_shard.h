@@ -1,0 +1,39 @@
+// The links of one link thread. Its client is on that thread too, and is called synchronously.
+#pragma once
+
+#include "transport/link/link_layer.h"
+#include "transport/link/rate/planned_windows.h"
+
+namespace obt {
+
+struct ShardEnvironment : LinkDevices {
+  NodeId self;
+  BootId boot_id;
+  const KeyRing& keys;
+  RandomSource& random;
+  ProblemRegistry& problems;
+  std::size_t thread_index = 0;
+  std::size_t thread_count = 1;
+
+  bool owns_link(NodeId peer) const { return select_link_thread(peer, thread_count) == thread_index; }
+};
+
+// take_bundle() is called when the pacer can send the bundle's first packet.
+class ShardClient : public LinkClient {
+ public:
+  virtual void handle_status_change(NodeId peer) = 0;
+  virtual bool may_transmit(NodeId peer) const = 0;
+  virtual bool is_overloaded() const { return false; }  // It holds too much received data.
+};
+
+// A callback may call any method. Only handle_datagrams() and timers invoke callbacks.
+class LinkShard : public ContactControl {
+ public:
+  // `batch` holds datagrams of datagram_size bytes; the last may be shorter.
+  virtual void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) = 0;
+  virtual void set_windows(SharedWindows windows) = 0;
+};
+
+std::unique_ptr<LinkShard> create_link_shard(const ShardEnvironment& environment, ShardClient& client);
+
+}  // namespace obt

@@ -1,0 +1,32 @@
+#include "transport/link/session/outbound_session.h"
+
+namespace obt {
+
+MutableByteView OutboundSession::get_content_buffer() const {
+  return batch_.get_next_datagram().subspan(kShortHeaderBytes, kMaximumDatagramBytes - kPacketOverheadBytes);
+}
+
+std::size_t OutboundSession::send_packet(PacketKind kind, std::size_t content_size) {
+  const MutableByteView datagram = batch_.get_next_datagram().first(content_size + kPacketOverheadBytes);
+  const ShortHeader header{kind, get_sender_hint(id_.sender),
+                           static_cast<std::uint32_t>(next_packet_number_)};
+  write_short_header(header, datagram);
+  cipher_.encrypt_in_place(next_packet_number_++, build_associated_data(header, peer_token_),
+                           datagram.subspan(kShortHeaderBytes));
+  batch_.commit_datagram(peer_, datagram.size());
+  return datagram.size();
+}
+
+std::size_t OutboundSession::send_beacon(const Beacon& beacon) {
+  Bytes header = encode_value(BeaconHeader{id_, next_packet_number_, peer_});
+  header.insert(header.begin(), kBeaconFirstByte);
+  const Bytes content = encode_tagged(beacon);
+  const MutableByteView datagram =
+      batch_.get_next_datagram().first(header.size() + content.size() + kAuthenticationTagBytes);
+  std::ranges::copy(content, std::ranges::copy(header, datagram.begin()).out);
+  cipher_.encrypt_in_place(next_packet_number_++, header, datagram.subspan(header.size()));
+  batch_.commit_datagram(peer_, datagram.size());
+  return datagram.size();
+}
+
+}  // namespace obt

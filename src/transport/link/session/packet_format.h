@@ -1,0 +1,124 @@
+// The wire format of link packets. docs/link.md describes it.
+#pragma once
+
+#include "base/config/cluster_config.h"
+#include "base/core/datagram_socket.h"
+#include "base/wire/tagged_encoding.h"
+#include "transport/link/session/aes_gcm.h"
+
+namespace obt {
+
+inline constexpr int kWireVersion = 2;
+inline constexpr std::uint8_t kBeaconNibble = 1;
+inline constexpr std::uint8_t kBeaconFirstByte = kBeaconNibble << 4 | kWireVersion;
+inline constexpr std::size_t kShortHeaderBytes = 4;
+inline constexpr std::size_t kAuthenticationTagBytes = Aes256Gcm::kTagBytes;
+inline constexpr std::size_t kPacketOverheadBytes = kShortHeaderBytes + kAuthenticationTagBytes;
+inline constexpr int kPacketNumberBits = 24;
+inline constexpr std::uint64_t kMaximumPacketNumber = std::uint64_t{1} << 48;
+inline constexpr std::size_t kSenderHintCount = 64;
+inline constexpr std::size_t kMinimumDatagramBytes = 256 - kIpv4UdpHeaderBytes;
+inline constexpr std::size_t kStandardMtu = 1500;
+inline constexpr std::size_t kJumboMtu = 9000;
+inline constexpr std::size_t kMaximumDatagramBytes = kJumboMtu - kIpv4UdpHeaderBytes;
+
+// One direction of one contact. Each session has its own key and its own packet numbers.
+struct SessionId {
+  NodeId sender = kNoNode;
+  BootId boot_id{};
+  std::uint64_t number = 0;  // Increases with each session of this boot to one peer.
+
+  bool operator==(const SessionId&) const = default;
+  OBT_FIELDS(sender, boot_id, number)
+};
+
+// A digest of a SessionId under the pair key.
+using SessionToken = std::array<std::uint8_t, 8>;
+
+// Every packet shows these bits of its sender's id. They select the link thread, and the keys to try.
+inline std::uint8_t get_sender_hint(NodeId sender) { return sender % kSenderHintCount; }
+std::uint8_t read_sender_hint(ByteView datagram);
+
+// The beacons of every wire version start with these, so that a node can name a peer that it cannot decrypt.
+struct BeaconPrefix {
+  int wire_version = 0;
+  NodeId sender = kNoNode;
+};
+
+std::optional<BeaconPrefix> parse_beacon_prefix(ByteView datagram);  // Throws kMalformedData.
+
+struct BeaconHeader {
+  SessionId session;
+  std::uint64_t packet_number = 0;
+  NodeId receiver = kNoNode;
+
+  OBT_FIELDS(session, packet_number, receiver)
+};
+
+// In the tagged encoding. A later release announces a capability by a new field, and uses it only with a peer
+// that announces it too.
+struct Beacon {
+  WallTime send_time;
+  std::optional<SessionToken> echo;  // The receiver's session that the sender heard last.
+  bool is_bound = false;             // The sender's session is paired with `echo` and accepts no other.
+  bool is_blind = false;
+  std::uint32_t receiving_milliseconds = 0;  // For how long the sender has accepted the receiver's packets.
+  Bytes payload;
+  LinkProtocol protocol = LinkProtocol::kLtp;
+
+  OBT_FIELDS(send_time, echo, is_bound, is_blind, receiving_milliseconds, payload, protocol)
+};
+
+// The top two bits of a short header. All kinds but kBlindSegment authenticate the receiver's session token.
+enum class PacketKind : std::uint8_t { kBlindSegment = 1, kSegment = 2, kFrames = 3 };
+
+struct ShortHeader {
+  PacketKind kind = PacketKind::kSegment;
+  std::uint8_t sender_hint = 0;
+  std::uint32_t truncated_packet_number = 0;
+};
+
+void write_short_header(const ShortHeader& header, MutableByteView datagram);
+std::optional<ShortHeader> parse_short_header(ByteView datagram);  // nullopt for any other datagram.
+
+// The value nearest to `expected` whose low bit_count bits equal `truncated`.
+std::uint64_t expand_truncated_number(std::uint64_t truncated, int bit_count, std::uint64_t expected);
+
+inline constexpr Duration kReportTick = 64us;
+
+struct PathReport {
+  std::uint64_t packet_number = 0;  // The highest received.
+  std::uint16_t arrival_tick = 0;   // Its arrival time on the receiver's monotonic clock, modulo 2^16.
+  std::uint32_t hold_ticks = 0;     // From that arrival to this report.
+  std::uint64_t received_count = 0;
+  std::uint16_t largest_datagram_bytes = 0;    // Of those received recently.
+  std::uint16_t next_report_milliseconds = 0;  // The next report is sent within this time.
+
+  OBT_FIELDS(packet_number, arrival_tick, hold_ticks, received_count, largest_datagram_bytes,
+             next_report_milliseconds)
+};
+
+struct ControlChunk {
+  std::uint64_t offset = 0;
+  Bytes data;
+
+  OBT_FIELDS(offset, data)
+};
+
+// The start of a kFrames packet. The rest of the packet is a convergence layer's segment, or padding.
+struct LinkFrames {
+  std::optional<PathReport> report;
+  std::optional<IntervalSet> control_acknowledgment;
+  std::optional<ControlChunk> control_chunk;
+  bool requests_report = false;
+  bool needs_contact = false;
+  bool closes_contact = false;
+  bool is_padded = false;
+  bool offers_dormancy = false;
+  std::optional<BitRate> send_rate;  // Only if it is so low that it may limit the reports.
+};
+
+Bytes encode_frames(const LinkFrames& frames);
+LinkFrames decode_frames(Decoder& decoder);  // Throws kMalformedData.
+
+}  // namespace obt

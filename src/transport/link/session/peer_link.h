@@ -1,0 +1,133 @@
+// The contact state of one peer: beacons, and the pairing of this node's session with the peer's.
+//
+// A session pairs with at most one session of the peer, and closing a contact replaces it. A beacon opens a
+// contact only if it is fresh: it echoes the current session, or its time is recent and was never accepted.
+#pragma once
+
+#include "transport/link/session/connection.h"
+#include "transport/link/session/mismatch_monitor.h"
+#include "transport/link/session/session_history.h"
+#include "transport/link/session/station_clock.h"
+
+namespace obt {
+
+// Beacons start this long before a window, and end as long after.
+inline constexpr Duration kBeaconMargin = 1s;
+
+class PeerLink;
+
+// A link that may be able to decrypt a packet.
+struct LinkCandidate {
+  PeerLink* link = nullptr;
+  SourceAddress source = 0;  // Of its last authenticated packet.
+};
+
+// What the peer links of one link thread share.
+struct LinkContext {
+  ShardEnvironment environment;
+  ShardClient& client;
+  WallTime boot_time;
+  DatagramBatch batch;
+  Bytes plaintext_buffer = Bytes(kMaximumDatagramBytes);
+  SharedWindows windows = std::make_shared<PlannedWindows>();
+  RejectedPacketCounts rejected_packets;
+  int contact_count = 0;  // Of links that are blind or open.
+
+  // The links that accept a session with each hint.
+  std::array<std::vector<LinkCandidate>, kSenderHintCount> links_by_hint;
+  // Measured in the last space contact. A blind contact cannot measure them.
+  std::size_t space_mtu = kStandardMtu;
+  double space_loss_fraction = 0.05;
+  StationClock station_clock;
+};
+
+class PeerLink {
+ public:
+  PeerLink(LinkContext& context, NodeId peer, LinkKind kind);
+
+  void handle_beacon(const BeaconHeader& header, const SessionCipher& cipher, const Beacon& beacon,
+                     std::size_t datagram_bytes);
+  // Returns false if the packet does not authenticate as this peer's.
+  bool handle_packet(MonotonicTime now, const ShortHeader& header, ByteView datagram);
+  void handle_batch_end();  // Call it after consecutive calls of the two methods above.
+  void handle_key_change();
+  void handle_mismatch(const PeerMismatch& mismatch);
+  // Updates the contact state and sends what is due. Invokes the client's callbacks.
+  void poll_link();
+
+  void schedule_poll() { timer_.arm_after(0s); }
+  void send_search_beacon();
+  void request_contact(MonotonicTime end_time);
+  void maintain_contact();
+  void notify_bundle_ready();
+  void send_control_message(ByteView message, Duration maximum_delay);
+  void set_beacon_payload(Bytes payload) { beacon_payload_ = std::move(payload); }
+  const LinkStatus& get_status() const { return status_; }
+
+ private:
+  struct InboundSession {
+    SessionId id;
+    SessionCipher cipher;
+    MonotonicTime start_time;
+    bool is_bound = false;  // The peer has paired it with the current outbound session.
+    Bytes beacon_payload;   // The last one delivered.
+  };
+
+  bool is_open() const { return status_.state == ContactState::kOpen; }
+  bool may_transmit() const { return context_.client.may_transmit(status_.peer); }
+  LinkProtocol get_protocol() const;
+  bool create_outbound_session();  // False if the key ring has no key for the peer.
+  bool is_echo_current(const Beacon& beacon) const;
+  bool is_beacon_fresh(const Beacon& beacon) const;
+  bool is_session_obsolete(const BeaconHeader& header) const;
+  bool accept_session(const BeaconHeader& header, const SessionCipher& cipher, const Beacon& beacon);
+  void retire_inbound_session();
+
+  PathExpectation build_expectation() const;
+  BitRate get_send_rate() const { return connection_ ? status_.send_rate : build_expectation().send_rate; }
+  void create_connection();
+  void open_contact(MonotonicTime now, Duration peer_receiving_duration);
+  void close_contact(MonotonicTime now);
+  SilenceTolerance get_silence_tolerance(MonotonicTime now, const std::optional<PlannedWindow>& window) const;
+  void update_contact_state(MonotonicTime now, const std::optional<PlannedWindow>& window);
+  void set_state(ContactState state);
+
+  bool is_heard() const { return is_open() && inbound_->is_bound; }
+  bool should_mute(MonotonicTime now, const std::optional<PlannedWindow>& window) const;
+  Duration compute_beacon_interval(BitRate rate,
+                                   int percent) const;  // At which they take that much of the rate.
+  std::optional<Duration> get_preferred_beacon_interval(MonotonicTime now,
+                                                        const std::optional<PlannedWindow>& window) const;
+  std::optional<Duration> get_beacon_interval(MonotonicTime now,
+                                              const std::optional<PlannedWindow>& window) const;
+  MonotonicTime send_due_beacon(MonotonicTime now, const std::optional<PlannedWindow>& window);
+  void send_beacon(MonotonicTime now);
+
+  LinkContext& context_;
+  EventLoop& loop_;
+  LinkKind kind_;
+  bool may_send_blind_;
+  LinkStatus status_;
+  MismatchMonitor mismatch_monitor_{context_.environment, status_};
+  Timer timer_;
+
+  std::uint64_t session_count_ = 0;
+  std::optional<OutboundSession> outbound_;
+  std::optional<InboundSession> inbound_;   // In kClosed, a blind session that is not known to be fresh.
+  std::unique_ptr<Connection> connection_;  // Exists unless the state is kClosed and inbound_ is empty.
+  bool is_window_shifted_ = false;          // In kBlind: PlannedWindow::is_shifted of its window.
+  SessionHistory history_;
+  std::optional<SessionToken> heard_token_;
+  MonotonicTime echo_required_until_ = MonotonicTime::min();
+
+  Bytes beacon_payload_;
+  bool is_beacon_requested_ = false;
+  std::optional<MonotonicTime> last_beacon_time_;
+  MonotonicTime next_search_time_ = MonotonicTime::min();
+  bool is_permanent_ = false;
+  MonotonicTime requested_until_ = MonotonicTime::min();
+  // When a contact ended, or a ground contact was requested.
+  std::optional<MonotonicTime> search_start_time_;
+};
+
+}  // namespace obt

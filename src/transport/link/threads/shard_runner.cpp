@@ -1,0 +1,154 @@
+#include "transport/link/threads/shard_runner.h"
+
+#include "transport/link/session/packet_format.h"
+
+namespace obt {
+namespace {
+
+constexpr std::uint64_t kMaximumUndeliveredBytes = 256 * kMebibyte;  // 1.8 s at 1.2 Gbit/s.
+constexpr Duration kDeliveredOutcomeDelay = 20ms;  // Nothing waits for it, so it shares a wake-up.
+
+}  // namespace
+
+ShardRunner::ShardRunner(const LinkEnvironment& environment, std::size_t thread_index, EngineHandle& engine)
+    : engine_(engine),
+      gate_(environment.link_threads.get_devices(thread_index), environment.self, engine.is_inhibited),
+      loop_(environment.link_threads.get_devices(thread_index).loop),
+      events_(loop_, std::bind_front(&LinkThreads::post_to_engine, &environment.link_threads)),
+      shard_(create_link_shard({{environment.link_threads.get_devices(thread_index).cluster, loop_, gate_,
+                                 environment.link_threads.get_devices(thread_index).streams},
+                                environment.self,
+                                environment.boot_id,
+                                environment.keys,
+                                environment.random,
+                                environment.problems,
+                                thread_index,
+                                environment.link_threads.get_thread_count()},
+                               *this)) {}
+
+void ShardRunner::handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) {
+  if (is_engine_overloaded(batch)) return;
+  shard_->handle_datagrams(source, batch, datagram_size);
+  const std::lock_guard lock(status_mutex_);
+  rejected_packets_ = shard_->get_rejected_packet_counts();
+}
+
+// The peer repeats a packet that is dropped here. Reports get a further allowance, which keeps contacts open.
+bool ShardRunner::is_engine_overloaded(ByteView datagram) const {
+  const std::uint64_t undelivered_bytes = engine_.undelivered_bytes;
+  if (undelivered_bytes < kMaximumUndeliveredBytes) return false;
+  const std::optional<ShortHeader> header = parse_short_header(datagram);
+  return (header && header->kind != PacketKind::kFrames) || undelivered_bytes >= 2 * kMaximumUndeliveredBytes;
+}
+
+bool ShardRunner::is_overloaded() const { return engine_.undelivered_bytes >= kMaximumUndeliveredBytes; }
+
+void ShardRunner::set_windows(const SharedWindows& windows) {
+  gate_.set_windows(windows);
+  shard_->set_windows(windows);
+}
+
+void ShardRunner::queue_bundle(NodeId peer, std::uint64_t contact_number, QueuedBundle bundle) {
+  if (shard_->get_status(peer).contact_number != contact_number) return;
+  queues_.at(peer).add_bundle(std::move(bundle));
+  shard_->notify_bundle_ready(peer);
+}
+
+void ShardRunner::send_control_message(NodeId peer, std::uint64_t contact_number, Bytes message,
+                                       Duration maximum_delay) {
+  if (shard_->get_status(peer).contact_number == contact_number)
+    shard_->send_control_message(peer, std::move(message), maximum_delay);
+}
+
+LinkStatus ShardRunner::get_status(NodeId peer) const {
+  const std::lock_guard lock(status_mutex_);
+  const auto status = statuses_.find(peer);
+  return status == statuses_.end() ? LinkStatus{.peer = peer} : status->second;
+}
+
+std::vector<LinkStatus> ShardRunner::list_statuses() const {
+  const std::lock_guard lock(status_mutex_);
+  std::vector<LinkStatus> statuses;
+  statuses.reserve(statuses_.size());
+  for (const auto& [peer, status] : statuses_) statuses.push_back(status);
+  return statuses;
+}
+
+RejectedPacketCounts ShardRunner::get_rejected_packet_counts() const {
+  const std::lock_guard lock(status_mutex_);
+  return rejected_packets_;
+}
+
+void ShardRunner::handle_status_change(NodeId peer) {
+  const LinkStatus status = shard_->get_status(peer);
+  const std::lock_guard lock(status_mutex_);
+  if (std::exchange(statuses_[peer], status).mismatch == status.mismatch) return;
+  events_.add_callback(
+      [this, peer, mismatch = status.mismatch] { engine_.client.handle_mismatch(peer, mismatch); });
+}
+
+void ShardRunner::handle_contact_state(NodeId peer, ContactState state) {
+  if (state == ContactState::kClosed) {
+    queues_.erase(peer);
+  } else {
+    queues_.try_emplace(peer, loop_, [this, peer](SupplyLimit limit) {
+      events_.add_callback([=, this] { engine_.supplier.handle_supply_limit(peer, limit); });
+    });
+  }
+  events_.add_callback(
+      [this, status = shard_->get_status(peer)] { engine_.supplier.handle_contact_state(status); });
+}
+
+std::optional<OutboundBundle> ShardRunner::take_bundle(NodeId peer) {
+  return queues_.at(peer).take_bundle(shard_->get_status(peer).send_rate);
+}
+
+void ShardRunner::handle_bundle_outcome(NodeId peer, std::uint64_t token, BundleOutcome outcome) {
+  events_.add_callback([=, this] { engine_.supplier.handle_bundle_outcome(peer, token, outcome); },
+                       outcome == BundleOutcome::kDelivered ? kDeliveredOutcomeDelay : 0s);
+}
+
+void ShardRunner::handle_partial_delivery(NodeId peer, std::uint64_t token, const IntervalSet& ranges) {
+  events_.add_callback([=, this] { engine_.client.handle_partial_delivery(peer, token, ranges); });
+}
+
+void ShardRunner::handle_blind_loss(NodeId peer, std::uint64_t end_token) {
+  events_.add_callback([=, this] { engine_.client.handle_blind_loss(peer, end_token); });
+}
+
+template <typename Callback>
+void ShardRunner::deliver_data(std::size_t size_bytes, Callback callback) {
+  engine_.undelivered_bytes += size_bytes;
+  events_.add_callback([this, size_bytes, callback = std::move(callback)] {
+    callback();
+    engine_.undelivered_bytes -= size_bytes;
+  });
+}
+
+void ShardRunner::handle_bundle(NodeId peer, const Buffer& bundle) {
+  deliver_data(bundle.size(), [=, this] { engine_.client.handle_bundle(peer, bundle); });
+}
+
+void ShardRunner::handle_partial_bundle(NodeId peer, const PartialBundle& bundle) {
+  deliver_data(bundle.bytes.size(), [=, this] { engine_.client.handle_partial_bundle(peer, bundle); });
+}
+
+void ShardRunner::handle_control_message(NodeId peer, ByteView message) {
+  deliver_data(message.size(), [this, peer, copy = Bytes(message.begin(), message.end())] {
+    engine_.client.handle_control_message(peer, copy);
+  });
+}
+
+void ShardRunner::handle_beacon_payload(NodeId peer, ByteView payload) {
+  deliver_data(payload.size(), [this, peer, copy = Bytes(payload.begin(), payload.end())] {
+    engine_.client.handle_beacon_payload(peer, copy);
+  });
+}
+
+// Returns the answer to the previous call.
+bool ShardRunner::has_transfers() const {
+  events_.add_callback([this] { engine_.has_transfers = engine_.client.has_transfers(); });
+  return engine_.has_transfers;
+}
+
+}  // namespace obt

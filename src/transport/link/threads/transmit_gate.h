@@ -1,0 +1,33 @@
+// Decides whether the node may transmit on a space link now, and discards every datagram while it may not.
+#pragma once
+
+#include <atomic>
+
+#include "transport/link/link_threads.h"
+#include "transport/link/rate/planned_windows.h"
+
+namespace obt {
+
+class TransmitGate final : public DatagramSocket {
+ public:
+  TransmitGate(const LinkDevices& devices, NodeId self, const std::atomic<bool>& is_inhibited)
+      : devices_(devices), self_(self), is_inhibited_(is_inhibited) {}
+
+  void set_windows(SharedWindows windows) { windows_ = std::move(windows); }
+  bool may_transmit(NodeId peer) const;
+
+  void send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) override {
+    if (may_transmit(peer)) devices_.socket.send_datagrams(peer, batch, datagram_size);
+  }
+  Duration get_receive_delay() const override { return devices_.socket.get_receive_delay(); }
+  std::size_t get_buffer_bytes() const override { return devices_.socket.get_buffer_bytes(); }
+  std::size_t get_header_bytes(NodeId peer) override { return devices_.socket.get_header_bytes(peer); }
+
+ private:
+  LinkDevices devices_;
+  NodeId self_;
+  const std::atomic<bool>& is_inhibited_;
+  SharedWindows windows_ = std::make_shared<PlannedWindows>();
+};
+
+}  // namespace obt

@@ -1,0 +1,194 @@
+#include "archive/recovery/log_recovery.h"
+
+#include <gtest/gtest.h>
+
+#include "archive/object_store/directory/directory_store.h"
+#include "archive/status/status_text.h"
+#include "base/simulation/seeded_random.h"
+#include "custody/store/store_process.h"
+
+namespace obt {
+namespace {
+
+// An unnoticed restore has given two pushes one path. The store has the file of `stored`.
+struct RestatementTest : testing::Test {
+  static TransferStatus create_status(std::uint64_t number, std::string_view content) {
+    return {.id = {number, number},
+            .orbital_node = 1,
+            .stream = "s",
+            .name = "model.pt",
+            .content = Content{.size_bytes = content.size(), .sha256 = compute_sha256(as_bytes(content))},
+            .state = TransferState::kVisible,
+            .sequence = 1,
+            .node_name = "sat"};
+  }
+
+  RestatementTest() { store->create_record(format_file_key(stored), as_bytes("step 2")); }
+
+  std::vector<bool> list_missing_flags(const std::vector<TransferStatus>& statuses) const {
+    std::vector<bool> flags;
+    std::ranges::transform(create_restatements(files, statuses), std::back_inserter(flags),
+                           &PublicationOutcome::is_missing);
+    return flags;
+  }
+
+  const ClusterConfig cluster{.archive = {.store = "/store"}, .nodes = {{.name = "sat", .id = 1}}};
+  const TransferStatus lost = create_status(1, "step 1");
+  const TransferStatus stored = create_status(2, "step 2");
+  SimulatedFileSystem disk{1};
+  SeededRandom random{1};
+  std::shared_ptr<ObjectStore> store = create_directory_store({"/store", "test"}, disk, random);
+  StoreProcess process{disk};
+  ProblemRegistry problems;
+  Catalog catalog{*process.store, cluster, process.loop, problems};
+  PublishedFiles files{catalog, store};
+};
+
+TEST_F(RestatementTest, FileOfALoggedPushDoesNotPassForALostOne) {
+  catalog.set_status(stored);
+  process.scheduler.run_for(2s);
+  EXPECT_EQ(list_missing_flags({lost}), std::vector{true});
+}
+
+TEST_F(RestatementTest, SharedFileCountsOnceForRetention) {
+  for (const TransferStatus& status : {lost, stored}) catalog.set_status(status);
+  process.scheduler.run_for(2s);
+  // The newer file makes both pushes part of the second batch.
+  TransferStatus newer = create_status(3, "step 3");
+  newer.sequence = 2;
+  store->create_record(format_file_key(newer), as_bytes("step 3"));
+  catalog.set_status(newer);
+  process.scheduler.run_for(2s);
+  std::size_t expired_count = 0;
+  files.visit_expired_files({.direction = Direction::kPush}, {.kept_count = 2},
+                            [&](const auto& expired_files) { expired_count += expired_files.size(); });
+  EXPECT_EQ(expired_count, 0u);
+}
+
+TEST_F(RestatementTest, DigestDecidesBetweenTwoRestatedPushes) {
+  EXPECT_EQ(list_missing_flags({lost, stored}), (std::vector{true, false}));
+}
+
+// `stored` has got the path of an earlier push during an unnoticed restore.
+struct SharedPathTest : RestatementTest {
+  void add_statuses(std::initializer_list<TransferStatus> statuses) {
+    for (const TransferStatus& status : statuses) catalog.set_status(status);
+    process.scheduler.run_for(2s);
+  }
+
+  TransferStatus create_file(std::uint64_t number, std::uint64_t sequence) const {
+    TransferStatus file = create_status(number, "later");
+    file.sequence = sequence;
+    store->create_record(format_file_key(file), as_bytes("later"));
+    return file;
+  }
+
+  void prune_files(const RetentionRule& rule) const {
+    files.visit_expired_files({.direction = Direction::kPush}, rule,
+                              [&](const auto& expired_files) { files.delete_files(expired_files); });
+  }
+
+  bool has_stored_file() const { return store->find_absent_objects({format_file_key(stored)}).empty(); }
+  bool is_deleted(const TransferStatus& file) const { return catalog.read_status(file.id)->is_deleted; }
+
+  const TransferStatus duplicate = create_status(1, "step 2");
+};
+
+using RetentionTest = SharedPathTest;
+
+TEST_F(RetentionTest, HashesOneFileAndOnlyIfAnotherExpires) {
+  add_statuses({stored, create_file(3, 2), create_file(4, 3)});
+  const auto count_hashed_blocks = [&](const RetentionRule& rule) {
+    int block_count = 0;
+    files.visit_expired_files({.direction = Direction::kPush}, rule, [](const auto&) {},
+                              {.check_cancellation = [&] { ++block_count; }});
+    return block_count;
+  };
+  EXPECT_EQ(count_hashed_blocks({.kept_count = 2}), 1);
+  EXPECT_EQ(count_hashed_blocks({.kept_count = 3}), 0);
+  EXPECT_EQ(count_hashed_blocks({.kept_count = 0}), 0);
+  EXPECT_EQ(count_hashed_blocks({.published_before = get_creation_time(stored.id)}), 0);
+}
+
+TEST_F(RetentionTest, FileThatIsDeletedDuringItsHashDoesNotCountAsKept) {
+  const TransferStatus newest = create_file(3, 2);
+  add_statuses({stored, newest});
+  files.visit_expired_files({.direction = Direction::kPush}, {.kept_count = 1},
+                            [](const auto&) { ADD_FAILURE() << "the stream's last file has expired"; },
+                            {.check_cancellation = [&] {
+                              files.delete_files({&newest, 1});
+                            }});
+  EXPECT_TRUE(is_deleted(newest));
+}
+
+TEST_F(RetentionTest, NothingExpiresAfterACancelledRead) {
+  add_statuses({stored, create_file(3, 2)});
+  const RetentionCallbacks callbacks{
+      .check_cancellation = [] { throw Error(ErrorCode::kUnavailable, "the client disconnected"); }};
+  EXPECT_THROW(files.visit_expired_files(
+                   {.direction = Direction::kPush}, {}, [](const auto&) { ADD_FAILURE(); }, callbacks),
+               Error);
+}
+
+TEST_F(SharedPathTest, EqualContentCountsAsOneFileAndIsDeletedTogether) {
+  add_statuses({duplicate, stored, create_file(3, 2)});
+  prune_files({.kept_count = 2});
+  EXPECT_TRUE(has_stored_file());
+  prune_files({.kept_count = 1});
+  EXPECT_FALSE(has_stored_file());
+  EXPECT_TRUE(is_deleted(duplicate));
+  EXPECT_TRUE(is_deleted(stored));
+}
+
+TEST_F(SharedPathTest, FileIsAsOldAsItsLastPublication) {
+  TransferStatus recent = duplicate;
+  recent.final_time = get_creation_time(stored.id) + 2h;
+  add_statuses({recent, stored, create_file(3, 2)});
+  prune_files({.published_before = *recent.final_time - 1h});
+  EXPECT_TRUE(has_stored_file());
+}
+
+TEST_F(SharedPathTest, DeletionOfAPushWithOtherContentKeepsTheFile) {
+  add_statuses({lost, stored});
+  files.delete_files({&lost, 1});
+  EXPECT_TRUE(has_stored_file());
+  EXPECT_TRUE(is_deleted(lost));
+  EXPECT_FALSE(is_deleted(stored));
+}
+
+TEST_F(SharedPathTest, DeletionOfOneIdKeepsAnotherPushWithEqualContent) {
+  add_statuses({duplicate, stored});
+  files.delete_files({&duplicate, 1});
+  EXPECT_TRUE(is_deleted(duplicate));
+  EXPECT_FALSE(is_deleted(stored));
+  EXPECT_TRUE(has_stored_file());
+  files.visit_reappeared_files({.direction = Direction::kPush}, [](const auto&) { ADD_FAILURE(); });
+}
+
+TEST_F(SharedPathTest, LastDeletionRemovesTheFileIfAnotherGatewayLoggedTheFirst) {
+  add_statuses({duplicate, stored});
+  RecordLog(*store, kDeletionLogKey)
+      .append_record({}, DeletionRecord{.ids = {duplicate.id}, .is_finished = true});
+  files.delete_files({&stored, 1});
+  EXPECT_FALSE(has_stored_file());
+}
+
+TEST_F(SharedPathTest, AbandonmentOfAMissingPushKeepsTheFile) {
+  TransferStatus missing = duplicate;
+  missing.is_missing = true;
+  add_statuses({missing, stored});
+  files.delete_files({&missing, 1});
+  EXPECT_TRUE(has_stored_file());
+  EXPECT_FALSE(is_deleted(stored));
+}
+
+TEST_F(SharedPathTest, DeletedPushDoesNotReappearWithTheFileOfAnother) {
+  add_statuses({lost});
+  files.delete_files({&lost, 1});
+  store->create_record(format_file_key(stored), as_bytes("step 2"));
+  add_statuses({stored});
+  files.visit_reappeared_files({.direction = Direction::kPush}, [](const auto&) { ADD_FAILURE(); });
+}
+
+}  // namespace
+}  // namespace obt

@@ -1,0 +1,48 @@
+#include "transport/routing/forecast.h"
+
+#include <gtest/gtest.h>
+
+namespace obt {
+namespace {
+
+// 40 passes of 8 minutes a day for a week, against 320 GB of pushes and 200 GB of pulls a day.
+NodeForecast compute_node_forecast(std::optional<BitRate> backhaul) {
+  const ClusterConfig cluster{.nodes = {{.id = 1, .storage_bytes = 2'000'000'000'000},
+                                        {.id = 2, .role = Role::kStation, .backhaul = backhaul}}};
+  std::vector<Contact> contacts;
+  for (WallTime start; start < WallTime(7 * 24h); start += 36min) {
+    contacts.push_back({1, 2, start, start + 8min, BitRate::from_mbps(600), BitRate::from_mbps(20)});
+  }
+  return compute_forecast(cluster, {0, contacts}, {{1, {320e9, 200e9}}}, 0.05).nodes.at(0);
+}
+
+TEST(ForecastTest, ReportsThatShardsDoNotFitTheUplink) {
+  const NodeForecast forecast = compute_node_forecast(std::nullopt);
+  EXPECT_EQ(forecast.passes_per_day, 40);
+  EXPECT_EQ(forecast.push.get_shortfall_bytes(), 0);
+  EXPECT_NEAR(forecast.pull.get_shortfall_bytes(), 156.5e9, 0.1e9);
+  EXPECT_EQ(forecast.days_until_full, std::nullopt);
+  EXPECT_NEAR(forecast.days_until_full_keeping_pulls.value(), 45.9, 0.1);
+  EXPECT_NEAR(forecast.days_until_full_without_releases.value(), 5.5, 0.1);
+}
+
+TEST(ForecastTest, LimitsCapacityByBackhaul) {
+  const NodeForecast forecast = compute_node_forecast(BitRate::from_mbps(10));
+  EXPECT_NEAR(forecast.push.capacity_bytes, 103.1e9, 0.1e9);
+  EXPECT_NEAR(forecast.days_until_full.value(), 9.2, 0.1);
+}
+
+TEST(ForecastTest, DailyRateDoesNotDependOnTheLengthOfThePlan) {
+  const ClusterConfig cluster{.nodes = {{.id = 1}, {.id = 2, .role = Role::kStation}}};
+  for (const auto& [interval, length] : {std::pair(1h, 24h), {1h, 30h}, {1h, 37h}, {1h, 61h}, {24h, 48h}}) {
+    std::vector<Contact> contacts;
+    for (WallTime start; start < WallTime(length); start += interval)
+      contacts.push_back({1, 2, start, start + 7min});
+    EXPECT_NEAR(compute_forecast(cluster, {0, contacts}, {{1, {}}}, 0).nodes.at(0).passes_per_day,
+                24.0 / interval.count(), 0.01)
+        << length.count();
+  }
+}
+
+}  // namespace
+}  // namespace obt
