@@ -38,7 +38,7 @@ def test_any_gateway_serves_pushed_files_and_directories(start_cluster, settings
 
 def test_shards_put_at_any_gateway_arrive_and_text_is_compressed(start_cluster, settings, tmp_path):
     cluster = start_cluster(nodes=TWO_GATEWAYS, settings=settings)
-    text_directory = REPOSITORY / "src" / "publication"
+    text_directory = REPOSITORY / "src/archive/publication"
     random_file = write_random_file(tmp_path / "random", 2_000_000)
     text_shard = cluster.run_json("archive-1", "put", text_directory, "corpus/text")
     random_shard = cluster.run_json("archive-2", "put", random_file, "corpus/random")

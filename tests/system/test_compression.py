@@ -13,7 +13,7 @@ from command_support import FUTURE_CONTACT, hash_file, push_path, read_tree
 from lab_support import REPOSITORY, run_obt, run_scenario, wait_until, write_scenario, write_table
 from s3_support import FaultyHandler, FaultyProxy
 
-FIXTURES = REPOSITORY / "tests" / "content" / "fixtures"
+FIXTURES = REPOSITORY / "tests/format/content/fixtures"
 STANDALONE_RATIO = pytest.approx(16 / 11, rel=0.02)
 DELTA_RATIO = pytest.approx(16 / 4, rel=0.03)
 
