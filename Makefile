@@ -1,8 +1,8 @@
 # Each target installs the Debian packages that it lacks and builds what it needs. See docs/install.md.
 
 PREFIX ?= /usr/local
-# One job per core, and at most one per GiB of available memory.
-JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { n = int($$2 / 2^20); print (n < 1 ? 1 : n < cores ? n : cores) }' /proc/meminfo)
+# One job per core, and at most one per 2 GiB of available memory.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { n = int($$2 / 2^21); print (n < 1 ? 1 : n < cores ? n : cores) }' /proc/meminfo)
 JOBS := $(JOBS)
 FUZZ_SECONDS ?= 20
 SCENARIOS ?= steady two_stations
@@ -13,7 +13,7 @@ TOOLS := .cache/tools
 export PATH := $(PATH):$(CURDIR)/$(TOOLS)/minio-server/bin:$(CURDIR)/$(TOOLS)/ruff/bin
 OLD_RELEASE := .cache/old-release
 
-CODE_DIRECTORIES := $(wildcard src tests benchmarks experiments scripts)
+CODE_DIRECTORIES := $(wildcard src python tests benchmarks examples experiments scripts)
 PYTHON_SOURCES = $(shell find $(filter-out tests,$(CODE_DIRECTORIES)) -name '*.py')
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 900
 PYTEST := /usr/bin/python3 -m pytest -ra --dist loadfile --numprocesses $(shell expr \( $(JOBS) + 3 \) / 4)
@@ -26,7 +26,8 @@ UNEMULATED_TESTS := ^lab\.|^node\.|EfficiencyTest|ModemTest|ContactTest|PartialB
 
 .NOTPARALLEL:
 .PHONY: all configure demo benchmark compare test test-asan test-tsan fuzz lint format install deb clean
-.PHONY: old-release configure-arm64 arm64 deb-arm64 test-arm64
+.PHONY: tools old-release test-programs asan tsan fuzzers lint-python-types
+.PHONY: configure-arm64 arm64 arm64-test-programs deb-arm64 test-arm64
 
 all: configure
 	cmake --build build --parallel $(JOBS) --target obt
@@ -47,15 +48,19 @@ compare: all
 	@scripts/install-packages benchmark
 	benchmarks/compare_binaries.py "$(OLD_BINARY)"
 
-test: configure $(if $(shell command -v micromamba),$(TOOLS)/minio-server/bin)
-	@scripts/install-packages test
+tools: $(TOOLS)/minio-server/bin
+
+test-programs: configure
 	cmake --build build --parallel $(JOBS) --target obt unit_tests
+
+test: test-programs $(if $(shell command -v micromamba),tools)
+	@scripts/install-packages test
 	$(CTEST) --test-dir build
 	$(PYTEST) tests/system
 	@command -v minio >/dev/null || echo "SKIPPED the S3 tests: they need minio, or micromamba to install it, on PATH."
 
-# The tests of rolling upgrades skip without them.
-old-release: $(OLD_RELEASE)/4569abc $(OLD_RELEASE)/23e9e9e
+# The tests of rolling upgrades skip without it.
+old-release: $(OLD_RELEASE)/984b3d0c
 
 $(OLD_RELEASE)/%:
 	@scripts/install-packages build
@@ -66,38 +71,49 @@ $(OLD_RELEASE)/%:
 	mv $(OLD_RELEASE)/build/obt $@
 	rm -rf $(OLD_RELEASE)/source $(OLD_RELEASE)/build
 
-test-asan:
+asan:
 	@scripts/install-packages build test sanitizers
 	$(CONFIGURE_CLANG) -B build-asan -DCMAKE_CXX_FLAGS="$(SANITIZER_FLAGS) -fsanitize=address,undefined"
 	cmake --build build-asan --parallel $(JOBS) --target unit_tests
+
+test-asan: asan
 	$(CTEST) --test-dir build-asan
 
-# Most unit tests run in virtual time on one thread, so this runs the others, and real nodes.
-test-tsan:
+tsan:
 	@scripts/install-packages build test sanitizers
 	$(CONFIGURE_CLANG) -B build-tsan -DCMAKE_CXX_FLAGS="$(SANITIZER_FLAGS) -fsanitize=thread"
 	cmake --build build-tsan --parallel $(JOBS) --target obt platform_test store_test status_test
+
+# Most unit tests run in virtual time on one thread, so this runs the others, and real nodes.
+test-tsan: tsan
 	$(CTEST) --test-dir build-tsan --tests-regex 'SystemEventLoop|WorkerPool|CustodyStoreTest|Catalog'
 	OBT_BINARY=$(CURDIR)/build-tsan/obt TSAN_OPTIONS=log_path=$(CURDIR)/build-tsan/race \
 	  $(PYTEST) tests/system/test_push.py tests/system/test_client_commands.py tests/system/test_serve.py \
 	    tests/system/test_http_api.py
 	! find build-tsan -maxdepth 1 -name 'race.*' -exec cat {} \; -delete | grep .
 
-fuzz:
+fuzzers:
 	@scripts/install-packages build test sanitizers
 	$(CONFIGURE_CLANG) -B build-fuzz -DFUZZ_SECONDS=$(FUZZ_SECONDS) \
 	  -DCMAKE_CXX_FLAGS="$(SANITIZER_FLAGS) -fsanitize=address,undefined,fuzzer-no-link"
 	cmake --build build-fuzz --parallel $(JOBS) --target fuzzers
+
+fuzz: fuzzers
 	$(CTEST) --timeout $$(($(FUZZ_SECONDS) + 300)) --test-dir build-fuzz/tests/fuzz
 
-lint: configure $(if $(shell command -v ruff),,$(TOOLS)/ruff/bin)
+lint: configure lint-python-types $(if $(shell command -v ruff),,$(TOOLS)/ruff/bin)
 	@scripts/install-packages lint
 	find $(CODE_DIRECTORIES) -name '*.cpp' -o -name '*.h' | xargs clang-format-14 --dry-run --Werror
 	shellcheck .ci/run scripts/install-packages packaging/debian/*
 	ruff check $(CODE_DIRECTORIES)
 	ruff format --check $(CODE_DIRECTORIES)
-	$(if $(PYTHON_SOURCES),/usr/bin/python3 -m mypy --strict $(PYTHON_SOURCES))
-	run-clang-tidy-19 -p build -quiet -j $(JOBS)
+	run-clang-tidy-19 -p build -config-file .clang-tidy -quiet -j $(JOBS)
+	@# This check skips included files, and a unity unit includes every source.
+	grep -rlE '^ *using [a-zA-Z0-9_:]+;' src | xargs -P $(JOBS) -n 1 clang-tidy-19 -p build -quiet -checks='-*,misc-unused-using-decls'
+
+lint-python-types:
+	@scripts/install-packages lint
+	/usr/bin/python3 -m mypy --strict $(PYTHON_SOURCES)
 
 format: $(if $(shell command -v ruff),,$(TOOLS)/ruff/bin)
 	@scripts/install-packages lint
@@ -122,9 +138,11 @@ arm64: configure-arm64
 deb-arm64: arm64
 	cd build-arm64 && cpack -D CPACK_DEBIAN_PACKAGE_DEPENDS="$$(../scripts/list-dependencies obt "$(ARM64_SYSROOT)/shlibs")"
 
-test-arm64: all configure-arm64
-	@scripts/install-packages test
+arm64-test-programs: configure-arm64
 	cmake --build build-arm64 --parallel $(JOBS) --target obt unit_tests
+
+test-arm64: all arm64-test-programs
+	@scripts/install-packages test
 	$(CTEST) --test-dir build-arm64 --exclude-regex '$(UNEMULATED_TESTS)'
 	ARM64_SYSROOT="$(ARM64_SYSROOT)" PYTHONPATH=tests/system $(PYTEST) tests/processors
 
