@@ -261,7 +261,7 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
   PayloadDirectory directory_;
   PayloadIndex index_;
   FragmentWriter writer_;
-  Scrubber scrubber_{file_system_, loop_, journal_, index_};
+  Scrubber scrubber_{file_system_, loop_, journal_, index_, [this] { schedule_commit(Duration::zero()); }};
   std::map<RecordTable, InitialTable> initial_tables_;
   std::uint64_t position_ = 0;
   bool has_counted_changes_ = false;

@@ -15,16 +15,25 @@ constexpr Duration kMaximumPassInterval = 1h;
 constexpr Duration kFirstRetryDelay = 1s;
 constexpr Duration kMaximumRetryDelay = 10min;
 
-std::uint64_t repair_frames(FileSystem& file_system, const Journal::CommittedFile& committed) {
+struct FrameScrubResult {
+  std::uint64_t scrubbed_bytes = 0;
+  bool is_intact = false;  // After the repairs.
+};
+
+FrameScrubResult repair_frames(FileSystem& file_system, const Journal::CommittedFile& committed) {
   FrameFile file(file_system, committed.path, committed.number, OpenMode::kReadWrite, CacheMode::kDirect);
+  const std::uint64_t end_offset = std::min(
+      committed.end_offset, file_system.get_status(committed.path).value_or(FileStatus{}).size_bytes);
   std::uint64_t offset = 0;
-  while (offset < committed.end_offset) {
+  bool is_intact = true;
+  while (offset < end_offset) {
     const std::optional<Frame> frame = file.find_frame(offset);
     if (!frame || frame->extent.end > committed.end_offset) break;
-    if (!frame->is_seal()) file.repair_frame(*frame);
+    const bool is_repaired = frame->is_seal() || file.repair_frame(*frame);
+    is_intact = is_intact && is_repaired && frame->extent.begin == offset;
     offset = frame->extent.end;
   }
-  return offset;
+  return {offset, is_intact && offset >= end_offset};
 }
 
 IntervalSet find_intact_ranges(PayloadStorage& storage, IntervalSet ranges) {
@@ -73,11 +82,13 @@ void Scrubber::finish_step(std::uint64_t scrubbed_bytes, const std::optional<Err
 }
 
 void Scrubber::scrub_journal_file(const Journal::CommittedFile& file) {
-  const auto scrubbed_bytes = std::make_shared<std::uint64_t>();
+  const auto result = std::make_shared<FrameScrubResult>();
   loop_.submit_work(
-      WorkLane::kArchive,
-      [this, file, scrubbed_bytes] { *scrubbed_bytes = repair_frames(file_system_, file); },
-      [this, scrubbed_bytes](const std::optional<Error>& error) { finish_step(*scrubbed_bytes, error); });
+      WorkLane::kArchive, [this, file, result] { *result = repair_frames(file_system_, file); },
+      [this, file, result](const std::optional<Error>& error) {
+        if (!result->is_intact && journal_.replace_damaged_file(file)) schedule_commit_();
+        finish_step(result->scrubbed_bytes, error);
+      });
 }
 
 // Returns false at the end of the pass.

@@ -8,8 +8,13 @@ namespace obt {
 // Call it on the loop's thread only.
 class Scrubber {
  public:
-  Scrubber(FileSystem& file_system, EventLoop& loop, const Journal& journal, PayloadIndex& index)
-      : file_system_(file_system), loop_(loop), journal_(journal), index_(index) {}
+  Scrubber(FileSystem& file_system, EventLoop& loop, Journal& journal, PayloadIndex& index,
+           std::function<void()> schedule_commit)
+      : file_system_(file_system),
+        loop_(loop),
+        journal_(journal),
+        index_(index),
+        schedule_commit_(std::move(schedule_commit)) {}
 
   // `observer` must commit the changes to the index.
   void start_passes(DiskIntegrity::ScrubObserver observer);
@@ -27,8 +32,9 @@ class Scrubber {
 
   FileSystem& file_system_;
   EventLoop& loop_;
-  const Journal& journal_;
+  Journal& journal_;
   PayloadIndex& index_;
+  const std::function<void()> schedule_commit_;
   DiskIntegrity::ScrubObserver observer_;
   MonotonicTime last_activity_time_;
   Duration pass_interval_{};

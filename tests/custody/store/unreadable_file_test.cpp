@@ -1,6 +1,5 @@
 // Journal files without a readable block.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/core/file_operations.h"
 #include "custody/store/journal/frame.h"
@@ -90,65 +89,96 @@ TEST_F(UnreadableFileTest, LastingFaultCostsOnlyTheCommitsOfThatLog) {
     EXPECT_TRUE(process.can_read(payload, payload.get_range()));
 }
 
-TEST_F(UnreadableFileTest, RunningStoreDiscardsNoRecord) {
-  {
-    StoreProcess process(disk);
-    run_compaction(process);
-    make_unreadable(kSnapshotPath);
-    for (int minute = 0; minute < 20; ++minute) run_compaction(process);
-    disk.set_unreadable_ranges(kSnapshotPath, {});
-    run_compaction(process);
-    EXPECT_FALSE(disk.get_status(kSnapshotPath));
-  }
-  StoreProcess process(disk);
-  for (const Fragment& payload : payloads) EXPECT_TRUE(process.can_read(payload, payload.get_range()));
-}
+enum class JournalFault {
+  kUnreadableFile,
+  kUnreadableFirstFrame,
+  kUnreadableLastFrame,
+  kZeroedFile,
+  kDeletedFile
+};
+enum class JournalRepair { kCompaction, kScrubbing };
 
-// The parameter is the number of the log's unreadable commit, of two.
-class UnreadableCommitTest : public UnreadableFileTest, public testing::WithParamInterface<int> {
+// The fault never ends.
+class DamagedJournalTest : public UnreadableFileTest,
+                           public testing::WithParamInterface<std::tuple<JournalFault, Path, JournalRepair>> {
  protected:
-  void compact_during_fault(bool is_temporary) {
-    const Path path = "/data/journal/000000000004.log";
-    StoreProcess process(disk);
-    run_compaction(process);
-    std::vector<std::uint64_t> offsets{0};
-    for (const char* key : {"first", "second"}) {
-      process.store->put_record(RecordTable::kStream, to_bytes(key), {});
-      process.wait_for_commit();
-      offsets.push_back(disk.get_status(path)->size_bytes - kDiskBlockBytes);  // Without the seal.
+  void inject_fault(JournalFault fault, const Path& path, std::uint64_t last_frame_offset) {
+    const std::uint64_t size_bytes = disk.get_status(path)->size_bytes;
+    switch (fault) {
+      case JournalFault::kUnreadableFile:
+        return make_unreadable(path);
+      case JournalFault::kUnreadableFirstFrame:
+        return disk.set_unreadable_ranges(path,
+                                          Range{0, last_frame_offset > 0 ? last_frame_offset : size_bytes});
+      case JournalFault::kUnreadableLastFrame:
+        return disk.set_unreadable_ranges(path, Range{last_frame_offset, size_bytes});
+      case JournalFault::kZeroedFile:
+        return disk.open_file(path, OpenMode::kReadWrite, CacheMode::kBuffered)
+            ->write_at(0, Bytes(size_bytes));
+      case JournalFault::kDeletedFile:
+        return disk.remove_path(path);
     }
-    disk.set_unreadable_ranges(path, Range{offsets[GetParam()], offsets[GetParam() + 1]});
-    run_compaction(process);
-    if (!is_temporary) return;
-    disk.set_unreadable_ranges(path, {});
-    run_compaction(process);
-    EXPECT_FALSE(disk.get_status(path));
   }
 };
 
-TEST_P(UnreadableCommitTest, TemporaryFaultDuringACompactionLosesNoRecord) {
-  compact_during_fault(/*is_temporary=*/true);
-  EXPECT_THAT(read_records(*StoreProcess(disk).store, RecordTable::kStream), testing::SizeIs(2));
+TEST_P(DamagedJournalTest, RunningStoreWritesEveryRecordAgain) {
+  const auto& [fault, path, repair] = GetParam();
+  {
+    StoreProcess process(disk);
+    run_compaction(process);
+    process.store->put_record(RecordTable::kStream, to_bytes("first"), {});
+    process.wait_for_commit();
+    const std::uint64_t last_frame_offset =
+        path == kSnapshotPath ? 0 : disk.get_status(path)->size_bytes - kDiskBlockBytes;
+    process.store->put_record(RecordTable::kStream, to_bytes("second"), {});
+    process.wait_for_commit();
+    inject_fault(fault, path, last_frame_offset);
+    if (repair == JournalRepair::kCompaction) {
+      run_compaction(process);
+    } else {
+      process.store->get_integrity().start_scrubbing([](const TransferId&, const IntervalSet&) {});
+      process.scheduler.run_for(1min);
+    }
+    EXPECT_FALSE(disk.get_status(path));
+  }
+  StoreProcess process(disk);
+  EXPECT_FALSE(process.store->get_integrity().has_lost_commits());
+  EXPECT_THAT(read_records(*process.store, RecordTable::kStream), testing::SizeIs(2));
+  for (const Fragment& payload : payloads) EXPECT_TRUE(process.can_read(payload, payload.get_range()));
 }
 
-TEST_P(UnreadableCommitTest, NextStartReportsALastingFaultAndCompacts) {
-  compact_during_fault(/*is_temporary=*/false);
+INSTANTIATE_TEST_SUITE_P(
+    Faults, DamagedJournalTest,
+    testing::Combine(testing::Values(JournalFault::kUnreadableFile, JournalFault::kUnreadableFirstFrame,
+                                     JournalFault::kUnreadableLastFrame, JournalFault::kZeroedFile,
+                                     JournalFault::kDeletedFile),
+                     testing::Values(kSnapshotPath, Path("/data/journal/000000000004.log")),
+                     testing::Values(JournalRepair::kCompaction, JournalRepair::kScrubbing)));
+
+TEST_F(UnreadableFileTest, ScrubbingOfIntactFilesStartsNoCompaction) {
+  StoreProcess process(disk);
+  run_compaction(process);
+  process.store->get_integrity().start_scrubbing([](const TransferId&, const IntervalSet&) {});
+  process.store->put_record(RecordTable::kStream, to_bytes("first"), {});
+  process.scheduler.run_for(10min);
+  EXPECT_TRUE(disk.get_status(kSnapshotPath));
+}
+
+TEST_F(UnreadableFileTest, StartReportsACommitThatWasLostBeforeAnyCompaction) {
+  const Path path = "/data/journal/000000000004.log";
+  {
+    StoreProcess process(disk);
+    run_compaction(process);
+    process.store->put_record(RecordTable::kStream, to_bytes("first"), {});
+    process.wait_for_commit();
+    disk.set_unreadable_ranges(path, Range{0, disk.get_status(path)->size_bytes - kDiskBlockBytes});
+  }
   {
     StoreProcess process(disk);
     EXPECT_TRUE(process.store->get_integrity().has_lost_commits());
     run_compaction(process);
   }
   EXPECT_EQ(open_store(0s), false);
-}
-
-INSTANTIATE_TEST_SUITE_P(Commits, UnreadableCommitTest, testing::Values(0, 1));
-
-TEST_F(UnreadableFileTest, KnownIssueCompactionsFailUntilARestart) {
-  StoreProcess process(disk);
-  run_compaction(process);
-  make_unreadable(kSnapshotPath);
-  for (int minute = 0; minute < 20; ++minute) run_compaction(process);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(disk.get_status(kSnapshotPath)), "kSnapshotPath");
 }
 
 }  // namespace

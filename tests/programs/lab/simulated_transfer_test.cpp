@@ -1,6 +1,7 @@
 // Edge cases of sizes, loss and cutoffs.
 #include <malloc.h>
 
+#include "custody/store/journal/journal_files.h"
 #include "programs/lab/simulated_fleet.h"
 
 namespace obt {
@@ -119,10 +120,21 @@ TEST_P(SimulatedTransferTest, GatewayKeepsNoBuffersAfterTransfers) {
 
 struct FleetUsage {
   std::int64_t disk_bytes = 0;
-  std::int64_t other_heap_bytes = 0;  // Without the pass histories, and the simulated disks.
+  std::int64_t other_heap_bytes =
+      0;  // Without the pass histories, the journals' entries and the simulated disks.
 };
 
-FleetUsage measure_usage(SimulatedNodes& nodes) {
+// Returns the size of the entries in a journal's files, which the journal also holds in memory.
+std::int64_t measure_journal_entries(FileSystem& disk, const Path& data_directory) {
+  const JournalFiles files(disk, data_directory);
+  std::uint64_t live_bytes = 0;
+  const auto summary = files.replay_records(
+      files.list_files(), [&](const JournalEntry& entry) { live_bytes += entry.count_bytes(); });
+  EXPECT_LT(summary.obsolete_bytes, std::max(512 * kKibibyte, live_bytes));
+  return live_bytes + summary.obsolete_bytes;
+}
+
+FleetUsage measure_usage(const SimulationContext& context, SimulatedNodes& nodes) {
   const auto get_heap_bytes = [] {
     return static_cast<std::int64_t>(mallinfo2().uordblks + mallinfo2().hblkhd);
   };
@@ -133,6 +145,8 @@ FleetUsage measure_usage(SimulatedNodes& nodes) {
     std::set<PassId> index;
     for (const auto& [pass_id, pass] : records) index.insert(pass_id);
     usage.other_heap_bytes -= get_heap_bytes() - heap_bytes;
+    usage.other_heap_bytes -=
+        measure_journal_entries(node.get_disk(), context.cluster.get_node(id).data_directory);
     usage.disk_bytes += node.get_disk().get_used_bytes();
   }
   usage.other_heap_bytes -= usage.disk_bytes;
@@ -149,7 +163,7 @@ TEST_P(SimulatedTransferTest, EmptyPassesKeepMemoryAndDisksFlatExceptForTheBound
   std::size_t stored_pass_count = 0;
   options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
     if (context.get_time() == 200 * 4s || context.get_time() == (kPassCount - 10) * 4s)
-      usages.push_back(measure_usage(nodes));
+      usages.push_back(measure_usage(context, nodes));
     if (context.get_time() == (kPassCount - 7) * 4s)
       stored_pass_count = nodes.at(kSatellite).get_engine().get_pass_history().get_records().size();
   };

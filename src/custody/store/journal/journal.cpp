@@ -48,8 +48,13 @@ JournalFiles::ReplaySummary Journal::recover_records(const EntryVisitor& visitor
   create_directories_durably(file_system_, files_.get_directory());
   const JournalFiles::Listing listing = files_.list_files();
   JournalFiles::ReplaySummary summary;
-  const bool has_lost_file = replay_or_quarantine(file_system_, files_, reserve_, loop_.get_wall_time(),
-                                                  [&] { summary = files_.replay_records(listing, visitor); });
+  const auto visit_record = [&](JournalEntry& entry) {
+    snapshot_entries_.append_entry(entry);
+    visitor(entry);
+  };
+  const bool has_lost_file = replay_or_quarantine(file_system_, files_, reserve_, loop_.get_wall_time(), [&] {
+    summary = files_.replay_records(listing, visit_record);
+  });
   summary.has_lost_commits |= has_lost_file;
   if (summary.has_lost_commits) reserve_.run_write([&] { files_.quarantine_files(listing); });
   if (summary.last_frame) rewrite_frame(listing.log_numbers.back(), *summary.last_frame);
@@ -57,12 +62,11 @@ JournalFiles::ReplaySummary Journal::recover_records(const EntryVisitor& visitor
   for (const Path& path : listing.obsolete_paths) file_system_.remove_path(path);
 
   snapshot_number_ = listing.snapshot_number;
-  snapshot_bytes_ = summary.live_bytes;
+  snapshot_bytes_ = snapshot_entries_.get_size_bytes();
   sequence_ = summary.sequence;
-  has_uncompacted_loss_ = summary.has_lost_commits;
   // A compaction with the first commit keeps later starts from finding the same loss again.
-  uncompacted_bytes_ =
-      summary.has_lost_commits ? kMinimumCompactionBytes + snapshot_bytes_ : summary.obsolete_bytes;
+  has_damaged_file_ = summary.has_lost_commits;
+  uncompacted_bytes_ = summary.obsolete_bytes;
   // Each process starts a new log, so that no frame follows a torn one.
   next_position_.log_number = snapshot_number_ + 1;
   for (const std::uint64_t number : listing.log_numbers) {
@@ -126,7 +130,8 @@ JournalPosition Journal::append_blob(ByteView bytes) {
 
 void Journal::start_commit(std::function<void()> callback) {
   Bytes entries = std::exchange(next_entries_, {}).take_bytes();
-  if (entries.empty()) return callback();
+  if (entries.empty() && (!has_damaged_file_ || is_compacting_)) return callback();
+  uncompacted_entries_.append_encoded_entries(entries);
   const auto commit = std::make_shared<Commit>(
       Commit{next_position_, sequence_, std::move(entries), std::exchange(next_blobs_, {})});
   log_reference_counts_.try_emplace(next_position_.log_number);
@@ -190,7 +195,7 @@ void Journal::rotate_log() {
 
 bool Journal::is_compaction_due() const {
   return !is_compacting_ &&
-         (uncompacted_bytes_ >= std::max(kMinimumCompactionBytes, snapshot_bytes_) ||
+         (has_damaged_file_ || uncompacted_bytes_ >= std::max(kMinimumCompactionBytes, snapshot_bytes_) ||
           (is_disk_full_ &&
            frame_bytes_ >= kFullDiskFrameBytes + snapshot_bytes_ / kFullDiskSnapshotDivisor));
 }
@@ -200,26 +205,35 @@ void Journal::start_compaction() {
   is_compacting_ = true;
   compacting_bytes_ += std::exchange(uncompacted_bytes_, 0);
   frame_bytes_ = 0;
+  has_damaged_file_ = false;
   const std::uint64_t number = next_position_.log_number;
-  // Only the commits that start-up has lost may be omitted, because this process acts on all others.
-  const auto required_sequence = has_uncompacted_loss_ ? std::nullopt : std::optional(sequence_);
-  const auto live_bytes = std::make_shared<std::uint64_t>();
   loop_.submit_work(
       WorkLane::kArchive,
-      [this, number, live_bytes, required_sequence, reserve_bytes = compute_reserve_bytes()] {
-        *live_bytes = files_.compact_logs(number, reserve_, required_sequence);
+      [this, number, sequence = sequence_, updates = std::exchange(uncompacted_entries_, {}),
+       reserve_bytes = compute_reserve_bytes()] {
+        snapshot_entries_.apply_updates(updates);
+        files_.replace_snapshot(number, reserve_, [&](const EntryVisitor& visitor) {
+          snapshot_entries_.visit_entries(visitor);
+          return sequence;
+        });
         reserve_.resize_file(reserve_bytes, /*margin_bytes=*/0);
       },
-      [this, number, live_bytes](const std::optional<Error>& error) {
+      [this, number](const std::optional<Error>& error) {
         is_compacting_ = false;
         problems_.record_outcome("journal compaction", error);
         if (error) return;
         compacting_bytes_ = 0;
-        has_uncompacted_loss_ = false;
         snapshot_number_ = number;
-        snapshot_bytes_ = *live_bytes;
+        snapshot_bytes_ = snapshot_entries_.get_size_bytes();
         remove_obsolete_logs();
       });
+}
+
+bool Journal::replace_damaged_file(const CommittedFile& file) {
+  if (file.number < snapshot_number_) return false;
+  spdlog::warn("event=journal_file_damaged path={}", file.path.string());
+  has_damaged_file_ = true;
+  return true;
 }
 
 void Journal::release_log(std::uint64_t number) {

@@ -4,6 +4,7 @@
 #include "base/core/event_loop.h"
 #include "custody/store/disk_problems.h"
 #include "custody/store/file_cache.h"
+#include "custody/store/journal/entry_buffer.h"
 #include "custody/store/journal/journal_files.h"
 
 namespace obt {
@@ -30,6 +31,10 @@ class Journal {
   // Commits what was appended, retrying until it succeeds. Only one commit may run at a time. With nothing to
   // commit, it calls back from within the call.
   void start_commit(std::function<void()> callback);
+
+  // For a file that has damage beyond repair. Returns true if a start would need its records. The next commit
+  // then starts a compaction, which writes them again.
+  bool replace_damaged_file(const CommittedFile& file);
 
   // A log stays on disk, for its blobs, while it has references.
   void retain_log(std::uint64_t number) { ++log_reference_counts_[number]; }
@@ -70,6 +75,8 @@ class Journal {
   std::uint64_t sequence_ = 0;
   Encoder next_entries_;
   Bytes next_blobs_;
+  EntryBuffer snapshot_entries_;     // Only the worker uses it while is_compacting_.
+  EntryBuffer uncompacted_entries_;  // Of the commits that snapshot_entries_ lacks.
   std::map<std::uint64_t, std::size_t> log_reference_counts_;  // Has every log that is on disk.
   std::uint64_t snapshot_number_ = 0;
   std::uint64_t snapshot_bytes_ = 0;
@@ -77,8 +84,8 @@ class Journal {
   std::uint64_t compacting_bytes_ = 0;  // The uncompacted_bytes_ of compactions that have not succeeded.
   std::uint64_t frame_bytes_ = 0;       // In the logs, since the last compaction started.
   bool is_compacting_ = false;
-  bool has_uncompacted_loss_ = false;  // Start-up has found lost commits, and no compaction has succeeded.
-  bool is_disk_full_ = false;          // For payloads, at the last commit.
+  bool has_damaged_file_ = false;  // Found since the last compaction started.
+  bool is_disk_full_ = false;      // For payloads, at the last commit.
 };
 
 }  // namespace obt

@@ -1,7 +1,6 @@
 #include "custody/store/journal/journal_files.h"
 
 #include <charconv>
-#include <unordered_map>
 
 #include "custody/store/quarantine.h"
 
@@ -42,28 +41,13 @@ void write_snapshot(File& file, std::uint64_t number, DiskReserve& reserve,
   };
   flush_frame(source([&](JournalEntry& entry) {
     encoder.write(entry);
-    buffered_bytes += entry.key.size() + entry.value->size();
+    buffered_bytes += entry.count_bytes();
     if (buffered_bytes >= kSnapshotFrameBytes) flush_frame(0);
   }));
   file.sync_data();
 }
 
-std::string get_qualified_key(const JournalEntry& entry) {
-  return std::string(1, static_cast<char>(entry.table)).append(as_text(entry.key));
-}
-
-std::size_t count_entry_bytes(const JournalEntry& entry) {
-  return entry.key.size() + (entry.value ? entry.value->size() : 0);
-}
-
 }  // namespace
-
-void visit_encoded_entries(ByteView entries, const EntryVisitor& visitor) {
-  for (Decoder decoder(entries); !decoder.get_remaining().empty();) {
-    auto entry = decoder.read_value<JournalEntry>();
-    visitor(entry);
-  }
-}
 
 Path JournalFiles::get_log_path(std::uint64_t number) const {
   return directory_ / fmt::format("{:012}.log", number);
@@ -95,24 +79,23 @@ JournalFiles::Listing JournalFiles::list_files() const {
 
 JournalFiles::ReplaySummary JournalFiles::replay_records(const Listing& listing,
                                                          const EntryVisitor& visitor) const {
-  std::unordered_map<std::string, std::uint64_t> update_counts;
+  UpdateCounter updates;
   ReplaySummary summary;
   replay_logs(
-      listing, [&](JournalEntry& entry) { ++update_counts[get_qualified_key(entry)]; }, summary);
+      listing, [&](JournalEntry& entry) { updates.add_update(entry); }, summary);
 
   summary = {.log_entries = std::vector<JournalEntry>()};
   std::size_t log_entry_bytes = 0;
   const auto visit_entry = [&](JournalEntry& entry, bool is_latest) {
-    const bool is_live = is_latest && entry.value;
-    (is_live ? summary.live_bytes : summary.obsolete_bytes) += count_entry_bytes(entry);
-    if (is_live) visitor(entry);
+    if (is_latest && entry.value) return visitor(entry);
+    summary.obsolete_bytes += entry.count_bytes();
   };
   const auto visit_snapshot_entry = [&](JournalEntry& entry) {
-    visit_entry(entry, !update_counts.contains(get_qualified_key(entry)));
+    visit_entry(entry, !updates.has_update(entry));
   };
   const auto visit_log_entry = [&](JournalEntry& entry) {
-    const bool is_latest = --update_counts[get_qualified_key(entry)] == 0;
-    if (is_latest) log_entry_bytes += count_entry_bytes(entry);
+    const bool is_latest = updates.remove_update(entry);
+    if (is_latest) log_entry_bytes += entry.count_bytes();
     if (log_entry_bytes > kMaximumRestatementBytes) summary.log_entries.reset();
     if (is_latest && summary.log_entries) summary.log_entries->push_back(entry);
     visit_entry(entry, is_latest);
@@ -123,7 +106,7 @@ JournalFiles::ReplaySummary JournalFiles::replay_records(const Listing& listing,
   } catch (const UnreadableFileError& error) {
     throw Error(ErrorCode::kIo, "two reads of {} differ: {}", error.path.string(), error.what());
   }
-  if (std::ranges::any_of(update_counts, [](const auto& item) { return item.second != 0; })) {
+  if (!updates.are_passes_equal()) {
     throw Error(ErrorCode::kIo, "two reads of the logs in {} differ", directory_.string());
   }
   return summary;
@@ -162,25 +145,6 @@ void JournalFiles::replay_logs(const Listing& listing, const EntryVisitor& visit
     }
   }
   if (read_error) throw *std::move(read_error);
-}
-
-std::uint64_t JournalFiles::compact_logs(std::uint64_t number, DiskReserve& reserve,
-                                         std::optional<std::uint64_t> required_sequence) const {
-  Listing listing = list_files();
-  std::erase_if(listing.log_numbers, [&](std::uint64_t log_number) { return log_number >= number; });
-  ReplaySummary summary;
-  replace_snapshot(number, reserve, [&](const EntryVisitor& visitor) {
-    summary = replay_records(listing, visitor);
-    if (required_sequence && (summary.has_lost_commits || summary.sequence < *required_sequence)) {
-      throw Error(ErrorCode::kIo,
-                  "commits in {} are unreadable or damaged; if that lasts, a restart quarantines the files "
-                  "and continues without those commits",
-                  directory_.string());
-    }
-    if (summary.has_lost_commits) quarantine_files(listing);
-    return summary.sequence;
-  });
-  return summary.live_bytes;
 }
 
 void JournalFiles::replace_snapshot(std::uint64_t number, DiskReserve& reserve,

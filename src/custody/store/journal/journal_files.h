@@ -1,28 +1,15 @@
 // The files of the journal: logs and snapshots, both sequences of frames. See docs/disk-format.md.
 #pragma once
 
-#include <functional>
-
 #include "custody/store/disk_reserve.h"
 #include "custody/store/journal/frame_file.h"
+#include "custody/store/journal/journal_entry.h"
 
 namespace obt {
 
 inline constexpr std::uint64_t kLogRotationBytes = 4 * kMebibyte;
 // An erasure in this table marks a commit that restates the entries of all logs since the snapshot.
 inline constexpr std::uint32_t kRestatementTable = 128;
-
-// A frame's entries are a concatenation of these.
-struct JournalEntry {
-  std::uint32_t table = 0;
-  Bytes key;
-  std::optional<Bytes> value;  // nullopt erases the key.
-
-  OBT_FIELDS(table, key, value)
-};
-using EntryVisitor = std::function<void(JournalEntry&)>;
-
-void visit_encoded_entries(ByteView entries, const EntryVisitor& visitor);
 
 // Blocking access to a journal's directory. Snapshot N holds the records that result from the logs before N.
 class JournalFiles {
@@ -34,7 +21,6 @@ class JournalFiles {
     std::vector<Path> read_failure_paths;
   };
   struct ReplaySummary {
-    std::uint64_t live_bytes = 0;      // Keys and values that were visited.
     std::uint64_t obsolete_bytes = 0;  // Keys and values that were superseded.
     std::uint64_t sequence = 0;        // Of the last commit.
     bool has_lost_commits = false;
@@ -56,12 +42,8 @@ class JournalFiles {
   // Visits the current value of each key. Memory follows the number of keys in the logs, not their values.
   // Throws kMalformedData for a newer format version, and UnreadableFileError only before the first visit.
   ReplaySummary replay_records(const Listing& listing, const EntryVisitor& visitor) const;
-  // Durably replaces the current snapshot by snapshot `number`. Returns its ReplaySummary::live_bytes.
-  // Throws kIo unless the files hold every commit up to required_sequence. With nullopt, it quarantines them
-  // if commits are lost, and continues.
-  std::uint64_t compact_logs(std::uint64_t number, DiskReserve& reserve,
-                             std::optional<std::uint64_t> required_sequence) const;
-  // The same, with the entries that `source` passes to its argument. It returns their last commit's sequence.
+  // Durably replaces the current snapshot by snapshot `number`, with the entries that `source` passes to its
+  // argument. `source` returns the sequence of their last commit.
   void replace_snapshot(std::uint64_t number, DiskReserve& reserve,
                         const std::function<std::uint64_t(const EntryVisitor&)>& source) const;
   // After lost commits, any of the files may hold blobs and records that nothing refers to.
