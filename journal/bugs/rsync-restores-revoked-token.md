@@ -2,6 +2,8 @@
 
 Found by the `clocks` tester, a model, in [an earlier fix](new-disk-with-clock-behind-loses-tokens.md).
 
+[A later design](tokens-belong-to-their-inode.md) replaces this fix.
+
 **How it showed.** A token was revoked after a backup of a disk that had no later contact. After `rsync -a` from that backup, the token was valid again.
 
 **Cause.** No witness knew of the revocation, and the node recognized a copy only by the ctime of `node_id`, which `rsync` skips.

@@ -1,1 +1,1 @@
-add_layer(roles LAYERS archive)
+add_layer(roles LAYERS migration)

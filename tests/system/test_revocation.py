@@ -12,7 +12,6 @@ from archive_cluster import archive_cluster  # noqa: F401
 from lab_support import OLD_OBT, run_obt, wait_until
 from mixed_cluster import requires_old_release
 from test_chain_order import add_second_station
-from watch_support import TIMESTAMP_RESOLUTION_S
 
 pytestmark = pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
 
@@ -199,13 +198,7 @@ def test_token_of_a_new_disk_stays_valid_if_its_clock_was_behind(cluster):
         (False, [], shutil.copy2),
         (True, [], shutil.copy2),
         pytest.param(True, ["node_id"], shutil.copy2, id="rsync"),
-        pytest.param(
-            True,
-            ["node_id"],
-            shutil.copy,  # As in a device image, no mtime precedes a birth time.
-            id="device image",
-            marks=pytest.mark.xfail(strict=True, reason="no timestamp shows that a device image is a copy"),
-        ),
+        pytest.param(True, ["node_id"], shutil.copy, id="without timestamps"),
     ],
 )
 def test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_had_no_contact(
@@ -259,7 +252,7 @@ def test_disk_is_old_each_time_that_it_returns(cluster, tmp_path):
         assert not is_accepted(cluster, "sat-01", token)
 
 
-def test_moved_directory_keeps_its_tokens_if_a_station_remembers_a_much_older_disk(cluster, tmp_path):
+def test_disk_keeps_its_tokens_if_a_station_remembers_a_much_older_disk(cluster):
     add_second_station(cluster)
     cluster.start_nodes("gs-01")
     wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01")
@@ -270,21 +263,20 @@ def test_moved_directory_keeps_its_tokens_if_a_station_remembers_a_much_older_di
     token = create_token(cluster, "sat-01", "job")
     cluster.submit_file("a")  # Commits the witness's answer.
     cluster.kill_nodes("sat-01")
-    cluster.get_data_directory("sat-01").rename(tmp_path / "original")
-    shutil.copytree(tmp_path / "original", cluster.get_data_directory("sat-01"))
+    os.utime(cluster.get_data_directory("sat-01") / "node_id")  # As `chown -R` does, this changes its ctime.
     cluster.start_nodes("sat-01")
     cluster.processes["gs-01"].send_signal(signal.SIGCONT)
     wait_until(lambda: "disk_replaced" in cluster.list_problem_kinds("sat-01"))
     assert is_accepted(cluster, "sat-01", token)
 
 
-def test_tokens_survive_a_move_but_not_a_restore_of_their_file(cluster, tmp_path):
+def test_tokens_survive_a_rename_but_not_a_restore_of_their_file(cluster, tmp_path):
     cluster.kill_nodes("gs-01")
     directory = cluster.get_data_directory("sat-01")
     token = create_token(cluster, "sat-01", "job")
     cluster.kill_nodes("sat-01")
-    directory.rename(tmp_path / "original")
-    shutil.copytree(tmp_path / "original", directory)
+    directory.rename(tmp_path / "renamed")
+    directory.symlink_to(tmp_path / "renamed")
     for _ in range(2):
         restart_with_log(cluster, "sat-01")
         assert is_accepted(cluster, "sat-01", token)
@@ -294,14 +286,13 @@ def test_tokens_survive_a_move_but_not_a_restore_of_their_file(cluster, tmp_path
     cluster.run_command("sat-01", "token", "revoke", "job")
     cluster.kill_nodes("sat-01")
     shutil.copy2(tmp_path / "backup", directory / "api_tokens")
-    assert "name=job cause=restored_file" in restart_with_log(cluster, "sat-01").read_text()
+    assert "name=job cause=copied_file" in restart_with_log(cluster, "sat-01").read_text()
     new_token = create_token(cluster, "sat-01", "new")
     restart_with_log(cluster, "sat-01")
     assert not is_accepted(cluster, "sat-01", token)
     assert is_accepted(cluster, "sat-01", new_token)
 
 
-@pytest.mark.xfail(strict=True, reason="it equals a moved directory whose earlier disk met the other nodes")
 def test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_met_only_a_station(cluster, tmp_path):
     add_second_station(cluster)
     for node in ("sat-01", "gs-01", "archive-1"):  # They may have met already.
@@ -327,11 +318,13 @@ def test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_met_only_a_station
     "restore_script",
     [
         "cp -a backup/. data/",
+        "cp backup/api_tokens data/",
+        "rm -r data/* && cp -r backup/. data/",
         "tar -C backup -cf - . | tar -C data/ -xf -",
         "cp -p backup/api_tokens data/ && chown -R $(id -u) data/",
     ],
 )
-def test_restore_in_place_that_changes_node_id_revokes_tokens(cluster, tmp_path, restore_script):
+def test_restore_by_any_copy_revokes_tokens(cluster, tmp_path, restore_script):
     cluster.kill_nodes("gs-01")
     token = create_token(cluster, "sat-01", "job")
     cluster.kill_nodes("sat-01")
@@ -349,13 +342,13 @@ def test_restore_in_place_that_changes_node_id_revokes_tokens(cluster, tmp_path,
 
 
 def create_token_with_old_release(cluster):
-    """Gives sat-01 a new data directory of 0.3.0, and stops every node."""
+    """Gives sat-01 a new data directory of 0.4.0, and stops every node."""
     cluster.kill_nodes(*cluster.processes)
     shutil.rmtree(cluster.get_data_directory("sat-01"))
     restart_with_log(cluster, "sat-01", binary=OLD_OBT)
     token = create_token(cluster, "sat-01", "job")
     cluster.kill_nodes("sat-01")
-    time.sleep(TIMESTAMP_RESOLUTION_S)  # A copy's birth time must exceed its mtime.
+    time.sleep(0.02)  # A copy's birth time must exceed its mtime.
     return token
 
 
@@ -365,13 +358,11 @@ def create_token_with_old_release(cluster):
     [
         "cp -p backup/api_tokens data/",
         "cp -a backup/. data/",
-        pytest.param(
-            "rm -r data/* && cp -a backup/. data/",
-            marks=pytest.mark.xfail(strict=True, reason="its files equal those of a move before the upgrade"),
-        ),
+        "cp backup/api_tokens data/",
+        "rm -r data/* && cp -a backup/. data/",
     ],
 )
-def test_backup_of_release_0_3_0_restores_no_revoked_token(cluster, tmp_path, restore_script):
+def test_backup_of_release_0_4_0_restores_no_revoked_token(cluster, tmp_path, restore_script):
     token = create_token_with_old_release(cluster)
     (tmp_path / "restore").mkdir()
     (tmp_path / "restore/data").symlink_to(cluster.get_data_directory("sat-01"))
@@ -386,7 +377,7 @@ def test_backup_of_release_0_3_0_restores_no_revoked_token(cluster, tmp_path, re
 
 
 @requires_old_release
-def test_token_of_release_0_3_0_survives_a_move_before_the_upgrade(cluster, tmp_path):
+def test_token_of_release_0_4_0_survives_a_move_before_the_upgrade(cluster, tmp_path):
     token = create_token_with_old_release(cluster)
     cluster.get_data_directory("sat-01").rename(tmp_path / "original")
     shutil.copytree(tmp_path / "original", cluster.get_data_directory("sat-01"))

@@ -8,6 +8,7 @@
 #include "base/config/text_values.h"
 #include "base/core/block_io.h"
 #include "base/core/file_operations.h"
+#include "base/platform/file_identity.h"
 
 namespace obt {
 namespace {
@@ -41,6 +42,31 @@ const std::string& get_token_name(const std::pair<const std::string, ApiToken>& 
   return entry.second.name;
 }
 
+// Once this file exists, a token file that names no inode is a backup from before the upgrade.
+Path get_upgrade_marker_path(const Path& path) { return path.string() + ".upgraded"; }
+
+// Durably replaces `path` by `document`, to which it adds the identity of the new inode.
+void write_into_new_inode(FileSystem& file_system, const Path& path, nlohmann::json document) {
+  const Path temporary_path = path.string() + ".tmp";
+  file_system.remove_path(temporary_path);
+  const auto file = file_system.open_file(temporary_path, OpenMode::kCreateExclusive, CacheMode::kBuffered);
+  document["inode"] = read_inode_identity(temporary_path);
+  file->write_at(0, encode_mirrored_file(as_bytes(document.dump())));
+  file->sync_data();
+  // A backup that consists of hard links would keep the former inode valid.
+  const auto linked_file = file_system.get_status(path).value_or(FileStatus{}).link_count > 1
+                               ? file_system.open_file(path, OpenMode::kReadWrite, CacheMode::kBuffered)
+                               : nullptr;
+  file_system.rename_path(temporary_path, path, RenameMode::kReplace);
+  file_system.sync_directory(path.parent_path());
+  if (linked_file) {
+    linked_file->set_size(0);
+    linked_file->sync_data();
+  }
+  if (file_system.get_status(get_upgrade_marker_path(path))) return;
+  replace_file_durably(file_system, get_upgrade_marker_path(path), {});
+}
+
 }  // namespace
 
 bool ApiToken::covers_stream(std::string_view stream) const {
@@ -49,17 +75,25 @@ bool ApiToken::covers_stream(std::string_view stream) const {
   });
 }
 
-TokenStore::TokenStore(FileSystem& file_system, Path path)
+TokenStore::TokenStore(FileSystem& file_system, Path path, const LegacyFileCheck& is_legacy_file_valid)
     : file_system_(file_system), path_(std::move(path)) {
   if (!file_system_.get_status(path_)) return;
   try {
-    const auto document = nlohmann::json::parse(read_mirrored_file(file_system_, path_));
+    const Bytes content = read_mirrored_file(file_system_, path_);
+    const auto document = nlohmann::json::parse(content);
     restore_id_ = document.value("restore_id", "");
-    directory_fingerprint_ = document.value("directory_fingerprint", std::uint64_t{0});
     for (const nlohmann::json& entry : document.at("tokens")) {
       tokens_[entry.at("sha256")] = {
           entry.at("name"), parse_enum<TokenRole, kTokenRoleNames>(entry.at("role").get<std::string>()),
           entry.at("stream_prefixes"), parse_time(entry.at("creation_time").get<std::string>())};
+    }
+    const bool is_legacy_file = !document.contains("inode");
+    if (is_legacy_file ? file_system_.get_status(get_upgrade_marker_path(path_)) ||
+                             !is_legacy_file_valid(path_, as_text(content))
+                       : document.at("inode") != read_inode_identity(path_)) {
+      revoke_loaded_tokens("copied_file");
+    } else if (is_legacy_file) {
+      try_save_tokens();
     }
   } catch (const std::exception& error) {
     tokens_.clear();
@@ -91,20 +125,6 @@ std::string TokenStore::create_token(const ApiToken& token, const std::string& c
 void TokenStore::revoke_restored_tokens(const std::string& restore_id) {
   const std::scoped_lock lock(change_mutex_);
   if (std::exchange(restore_id_, restore_id) != restore_id) revoke_loaded_tokens("old_disk");
-}
-
-void TokenStore::bind_to_directory(std::uint64_t directory_fingerprint, bool is_file_copied,
-                                   bool is_original_directory) {
-  const std::scoped_lock lock(change_mutex_);
-  const std::uint64_t recorded_fingerprint = std::exchange(directory_fingerprint_, directory_fingerprint);
-  if (copy_tokens().empty()) return;
-  const bool is_same_directory =
-      recorded_fingerprint == 0 ? is_original_directory : recorded_fingerprint == directory_fingerprint;
-  if (is_same_directory && is_file_copied) {
-    revoke_loaded_tokens("restored_file");
-  } else if (recorded_fingerprint != directory_fingerprint) {
-    try_save_tokens();
-  }
 }
 
 void TokenStore::revoke_loaded_tokens(std::string_view cause) {
@@ -166,9 +186,7 @@ void TokenStore::save_tokens(TokensByHash tokens) {
                        {"stream_prefixes", token.stream_prefixes},
                        {"creation_time", format_time(token.creation_time)}});
   }
-  const nlohmann::json document = {
-      {"tokens", entries}, {"restore_id", restore_id_}, {"directory_fingerprint", directory_fingerprint_}};
-  replace_file_durably(file_system_, path_, encode_mirrored_file(as_bytes(document.dump())));
+  write_into_new_inode(file_system_, path_, {{"tokens", entries}, {"restore_id", restore_id_}});
   const std::scoped_lock lock(mutex_);
   tokens_ = std::move(tokens);
 }

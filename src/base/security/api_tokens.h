@@ -1,6 +1,7 @@
 // A node's named API tokens.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <set>
@@ -29,9 +30,14 @@ struct ApiToken {
 };
 
 // Stores only the hashes of the secrets. Thread-safe. A change is durable when its method returns.
+// Each change writes a new inode, and the file is valid only there, because a copy may predate a revocation.
 class TokenStore {
  public:
-  TokenStore(FileSystem& file_system, Path path);  // A damaged file is logged, and grants no access.
+  // Receives a file that names no inode, as releases up to 0.4.0 wrote, and says if its tokens are valid.
+  using LegacyFileCheck = std::function<bool(const Path& path, std::string_view content)>;
+
+  // A damaged or copied file is logged, and grants no access.
+  TokenStore(FileSystem& file_system, Path path, const LegacyFileCheck& is_legacy_file_valid);
 
   // Returns the secret. Throws kAlreadyExists, or kUnauthorized if the creator's token has been revoked.
   std::string create_token(const ApiToken& token, const std::string& creator_name = kNodeTokenName);
@@ -39,12 +45,6 @@ class TokenStore {
   // token except those that the node's own token has created in this process, directly or through another.
   // If that cannot be saved, it is logged, and the next process must call this again.
   void revoke_restored_tokens(const std::string& restore_id);
-  // Call it before the first change. The file records the fingerprint of the directory in which it was
-  // written. A copy that has replaced it in that same directory is a backup, so all of its tokens are
-  // revoked. A file of 0.3.0 has no fingerprint, so `is_original_directory` decides: it is true only if the
-  // data directory is known not to be a copy.
-  void bind_to_directory(std::uint64_t directory_fingerprint, bool is_file_copied,
-                         bool is_original_directory);
   ApiToken revoke_token(const std::string& name);  // Throws kNotFound.
   std::vector<ApiToken> list_tokens() const;       // Sorted by name.
   std::optional<ApiToken> find_token(std::string_view secret) const;
@@ -65,7 +65,6 @@ class TokenStore {
   TokensByHash tokens_;
   // change_mutex_ guards these.
   std::string restore_id_;
-  std::uint64_t directory_fingerprint_ = 0;
   std::set<std::string> fresh_names_{kNodeTokenName};
 };
 

@@ -30,7 +30,7 @@ struct EngineEnvironment {
   bool use_ingest_threads = true;
   CatalogOptions catalog;
   std::string plan_file_error;              // Why initial_plan lacks rows of the plan file, or empty.
-  std::uint64_t directory_fingerprint = 0;  // From read_directory_fingerprint().
+  std::uint64_t directory_fingerprint = 0;  // It changes when the data directory is copied.
   OldDiskHandler handle_old_disk;           // Optional.
 };
 

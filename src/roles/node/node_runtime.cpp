@@ -8,11 +8,11 @@
 #include "base/config/text_file.h"
 #include "base/config/text_values.h"
 #include "base/core/file_operations.h"
+#include "base/platform/file_identity.h"
 #include "custody/store/directory_owner.h"
 #include "custody/store/journal/journal_files.h"
 #include "format/plan/plan_file.h"
 #include "roles/node/data_permissions.h"
-#include "roles/node/directory_fingerprint.h"
 #include "roles/node/known_nodes.h"
 #include "transport/link/ltp/plain_link_layer.h"
 
@@ -121,8 +121,6 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
                                 JournalFiles(file_system_, self_.data_directory).get_reserve_path());
     DiskReserve(file_system_, self_.data_directory / "catalog.reserve").create_from_reserve(journal_reserve);
   }
-  tokens_.bind_to_directory(read_directory_identity(self_.data_directory), is_copied_file(tokens_.get_path()),
-                            !is_copied_file(self_.data_directory / "node_id"));
   engine_ = create_engine(
       {.cluster = cluster_,
        .self = self,
@@ -137,7 +135,7 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
        .catalog = {.database_path =
                        self_.role == Role::kStation ? Path() : self_.data_directory / "catalog.sqlite"},
        .plan_file_error = initial_plan.error,
-       .directory_fingerprint = read_directory_fingerprint(self_.data_directory),
+       .directory_fingerprint = read_change_stamp(self_.data_directory / "node_id"),
        .handle_old_disk = [this](const BootId& boot_id) {
          tokens_.revoke_restored_tokens(format_hex(boot_id));
        }});

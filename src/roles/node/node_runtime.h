@@ -10,6 +10,7 @@
 #include "base/security/api_credentials.h"
 #include "base/security/api_tokens.h"
 #include "base/security/key_files.h"
+#include "migration/legacy_tokens.h"
 #include "roles/node/engine.h"
 #include "roles/node/system_link_threads.h"
 #include "roles/node/trace_file.h"
@@ -94,7 +95,7 @@ class NodeRuntime {
   mutable std::mutex configuration_mutex_;  // Guards the next two members, which only the loop changes.
   ClusterConfig cluster_;
   ApiCredentials credentials_;
-  TokenStore tokens_{file_system_, self_.data_directory / "api_tokens"};
+  TokenStore tokens_{file_system_, self_.data_directory / "api_tokens", is_legacy_token_file_valid};
   IngestMeter ingest_meter_;
   NodeKeyRing keys_;
   SystemRandom random_;
