@@ -13,9 +13,8 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 OBT = Path(os.environ.get("OBT_BINARY", REPOSITORY / "build" / "obt")).resolve()
-# Release 0.3.0, which `make old-release` builds.
-OLD_RELEASES = REPOSITORY / ".cache" / "old-release"
-OLD_OBT = Path(os.environ.get("OBT_OLD_BINARY", OLD_RELEASES / "4569abc")).resolve()
+# Release 0.4.0, which `make old-release` builds.
+OLD_OBT = Path(os.environ.get("OBT_OLD_BINARY", REPOSITORY / ".cache/old-release/984b3d0c")).resolve()
 
 PLAN_HEADER = "node,station,start,end,downlink_mbps,uplink_mbps"
 CONTACT_HEADER = PLAN_HEADER + ",loss_percent,delay_ms,burst_packets"

@@ -1,8 +1,8 @@
-"""A cluster whose nodes run release 0.3.0 until a test upgrades them."""
+"""A cluster whose nodes run release 0.4.0 until a test upgrades them."""
 
 import pytest
 from archive_cluster import ArchiveCluster
-from lab_support import OLD_OBT
+from lab_support import OBT, OLD_OBT
 
 requires_old_release = pytest.mark.skipif(not OLD_OBT.exists(), reason="`make old-release` has not run")
 
@@ -28,19 +28,8 @@ class MixedCluster(ArchiveCluster):
         return super().run_command(node, *arguments, **self.select_binary(node) | options)
 
     def upgrade_nodes(self, *nodes):
-        for node in nodes:
-            self.kill_nodes(node)
-            self.upgraded_nodes.add(node)
-            self.start_nodes(node)
-
-    def upgrade_between_transfers(self, *nodes):
-        """Starts the fleet. A push and a pull run before and after the upgrade."""
-        self.start_nodes(*self.nodes)
-        self.publish_file("a")
-        self.run_command("archive-1", "put", self.directory / "a", "shard")
-        self.pull_shard()
-        self.upgrade_nodes(*nodes)
-        assert (self.publish_file("b")["sequence"], self.pull_shard()) == (2, 2)
-
-    def pull_shard(self):
-        return self.wait_for_file(self.run_json("sat-01", "pull", "shard", "--stream", "s"))["sequence"]
+        """Stops all of `nodes` before it starts any. Tools use the current release from then on."""
+        self.kill_nodes(*(node for node in nodes if node in self.processes))
+        self.upgraded_nodes.update(nodes)
+        self.tool_binary = OBT
+        self.start_nodes(*nodes)

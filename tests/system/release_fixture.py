@@ -11,11 +11,13 @@ import re
 import sys
 import tarfile
 import tempfile
+import tomllib
 from pathlib import Path
 
 from command_support import list_transfers, push_path
 from lab_support import PLAN_HEADER, find_free_port, run_obt, wait_until
 from plain_cluster import PlainCluster
+from test_foreign_tar import send_directory
 
 ENDPOINTS = ("sat-01", "archive-1")
 LINK_RATE_MBPS = 0.5
@@ -32,6 +34,7 @@ class FixtureCluster(PlainCluster):
         text = re.sub(r"listen = .*", lambda _: f'listen = "127.0.0.1:{next(listen_ports)}"', text)
         text = re.sub(r"api = .*", lambda _: f'api = "127.0.0.1:{find_free_port()}"', text)
         self.cluster_file.write_text(text)
+        self.nodes = {node["name"]: node for node in tomllib.loads(text)["nodes"]}
 
     def start_node(self, node):
         self.processes[node] = self.start_process("serve", "--cluster", self.cluster_file, "--node", node)
@@ -80,6 +83,11 @@ def add_final_transfers(cluster, sources):
     cluster.start_node("gs-01")
     for name in ("small", "large", "tree"):
         push_path(cluster, sources / name, "--idempotency-key", name, "--wait")
+    send_directory(cluster, "sat-01", "/v1/pushes?stream=foreign&name=tree", sources / "tree")
+    wait_until((cluster.directory / "archive/objects/sat-01/foreign/00000001/tree").exists)
+    for name in ("text-shard", "deleted-shard"):
+        cluster.run_command("archive-1", "put", sources / "large", name)
+    cluster.run_command("archive-1", "rm", "shards/deleted-shard")
     for name in ("text-shard", "random-shard", "tree"):
         cluster.run_command("archive-1", "put", sources / name, name)
     pull_shard(cluster, "text-shard", "--wait")

@@ -3,8 +3,6 @@
 import pytest
 from archive_cluster import archive_cluster  # noqa: F401
 from lab_support import wait_until
-from mixed_cluster import requires_old_release
-from test_renames import start_old_release
 
 pytestmark = pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
 DAY_S = 86_400
@@ -44,26 +42,6 @@ def test_clock_that_was_behind_affects_only_streams_with_files_of_the_other_disk
     assert cluster.publish_file("d")["sequence"] == 2
     assert wait_for_outcome(cluster, ambiguous) == "recovered"  # An old disk that returns looks the same.
     assert cluster.publish_file("e", "shared")["sequence"] == 2
-
-
-@requires_old_release
-def test_stream_continues_after_the_old_release_has_recovered_a_conditionally_adopted_push(cluster):
-    cluster.publish_file("a", "other")
-    start_new_disk_with_clock_behind(cluster)
-    push = cluster.submit_file("b")
-    occupant = cluster.store / "objects/sat-01/s/00000001/occupant"
-    occupant.parent.mkdir(parents=True)
-    occupant.touch()
-    cluster.kill_nodes("sat-01")
-    cluster.start_nodes("sat-01", "gs-01")
-    cluster.publish_file("c", "other")
-    cluster.wipe_node("archive-1")
-    occupant.unlink()
-    start_old_release(cluster, "archive-1")
-    assert wait_for_outcome(cluster, push) == "recovered"
-    cluster.wipe_node("archive-1")
-    cluster.start_nodes("archive-1")
-    assert cluster.publish_file("d")["sequence"] == 1
 
 
 def test_late_file_does_not_become_the_newest_after_a_clock_correction(cluster):

@@ -19,7 +19,7 @@ def fleet(tmp_path):
 
 @pytest.fixture
 def mixed_fleet(tmp_path):
-    """Only sat-01 runs release 0.3.0. The additional station gs-03 is silent until a test starts it."""
+    """Only sat-01 runs release 0.4.0. The additional station gs-03 is silent until a test starts it."""
     node_ids = NODE_IDS | {"gs-03": 13}
     cluster = MixedCluster(tmp_path)
     cluster.tool_binary = OBT
@@ -110,20 +110,7 @@ def test_request_at_a_silent_station_precedes_two_successors_after_a_restart(fle
 
 
 @requires_old_release
-@pytest.mark.parametrize(
-    "should_restart_gateway",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="a request of 0.3.0 loses its predecessor's id",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("should_restart_gateway", [False, True])
 def test_request_of_an_old_release_at_a_silent_station_precedes_its_successor(
     mixed_fleet, should_restart_gateway
 ):
@@ -135,9 +122,6 @@ def test_request_of_an_old_release_at_a_silent_station_precedes_its_successor(
         deliver_ground_request(mixed_fleet)
     mixed_fleet.start_nodes("gs-03")
     sequences = [wait_until_visible(mixed_fleet, transfer) for transfer in transfers]
-    # Only this order is the expected failure. A failed setup raises AssertionError.
-    if sequences == [1, 3, 2]:
-        pytest.fail("the third pull has overtaken the second")
     assert sequences == [1, 2, 3]
 
 

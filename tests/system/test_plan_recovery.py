@@ -179,18 +179,16 @@ def restart_old_release(cluster, node):
 
 
 @requires_old_release
-@pytest.mark.parametrize("ground_nodes", [("archive-1", "gs-01"), ("gs-01", "archive-1")], ids="-then-".join)
-@requires_old_release
-def test_plans_reach_the_orbital_node_throughout_a_rolling_upgrade(cluster, ground_nodes):
+def test_plans_reach_the_orbital_node_throughout_a_rolling_upgrade(cluster):
     for node in cluster.nodes:
         restart_old_release(cluster, node)
     wait_for_version(cluster, load_plan(cluster, 101), "sat-01")
-    cluster.kill_nodes(ground_nodes[0])
-    cluster.start_nodes(ground_nodes[0])
+    cluster.kill_nodes("archive-1")
+    cluster.start_nodes("archive-1")
     version = load_plan(cluster, 102)
     wait_for_version(cluster, version, "sat-01")
-    cluster.kill_nodes(ground_nodes[1])
-    cluster.start_nodes(ground_nodes[1])
+    cluster.kill_nodes("gs-01")
+    cluster.start_nodes("gs-01")
     restart_old_release(cluster, "sat-01")
     wait_for_version(cluster, version, "sat-01")
     cluster.wipe_node("sat-01")

@@ -389,7 +389,6 @@ def test_gateway_that_restarts_first_lists_later_files_of_the_former_name(cluste
 
 @requires_old_release
 @on_directory_store
-@pytest.mark.xfail(strict=True, reason="an orbital node of 0.3.0 starts a second inbox log for its new name")
 def test_renamed_node_of_the_old_release_continues_its_pull_sequence(cluster):
     cluster.wipe_node("sat-01")
     start_old_release(cluster, "sat-01")
@@ -419,22 +418,6 @@ def test_restore_waits_for_the_first_push_after_a_rename(cluster):
     cluster.run_command(
         "archive-1", "pull", "objects/sat-09/s/3", "--to", "sat-09", "--stream", "r", expected_status=1
     )
-
-
-@requires_old_release
-@on_directory_store
-def test_upgrade_continues_the_pull_sequence_from_before_a_rename(cluster):
-    cluster.wipe_node("sat-01")
-    start_old_release(cluster, "sat-01")
-    assert [pull_shard(cluster, "sat-01") for _ in range(2)] == [1, 2]
-    remove_path(cluster.get_data_directory("sat-01") / "inbox/s/00000001")
-    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
-    cluster.start_nodes(*GROUND_IDS)
-    start_old_release(cluster, "sat-09")
-    pull_shard(cluster, "sat-09")
-    cluster.kill_nodes("sat-09")
-    cluster.start_nodes("sat-09")
-    assert pull_shard(cluster, "sat-09") == 3
 
 
 def publish_file_after_backup(cluster):

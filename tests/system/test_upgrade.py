@@ -25,7 +25,7 @@ EXPECTED_PUSHES = {2: "small", 3: "large", 4: "tree", 5: "partial", 6: "tree", 8
 EXPECTED_PULLS = {1: "text-shard", 2: "random-shard", 3: "tree"}
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "23e9e9e", "0.3.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "23e9e9e", "0.3.0", "0.4.0"])
 def released_cluster(request, tmp_path):
     shutil.unpack_archive(Path(__file__).parent / "releases" / f"{request.param}.tar.xz", tmp_path)
     run_obt("archive", "format", "--cluster", tmp_path / "cluster.toml")
@@ -123,15 +123,19 @@ def test_new_gateway_continues_the_log_of_the_release(released_cluster, tmp_path
     )
 
 
-@pytest.mark.parametrize("released_cluster", ["0.3.0"], indirect=True)
-def test_backup_of_the_release_restores(released_cluster, tmp_path):
+@pytest.mark.parametrize(
+    ("released_cluster", "file_count"), [("0.3.0", 3), ("0.4.0", 4)], indirect=["released_cluster"]
+)
+def test_backup_of_the_release_restores(released_cluster, tmp_path, file_count):
     cluster = released_cluster
     for path in ("archive", "data/archive-1"):
         shutil.rmtree(tmp_path / path)
     run_obt("archive", "copy", tmp_path / "archive", "--from", tmp_path / "backup")
     cluster.start_node("archive-1")
-    assert cluster.run_json("archive-1", "verify")["verified_count"] == 3
-    for name in ("text-shard", "random-shard", "tree"):
+    assert cluster.run_json("archive-1", "verify")["verified_count"] == file_count
+    names = [shard["object"] for shard in cluster.run_json("archive-1", "shards")["shards"]]
+    assert names == ["random-shard", "text-shard", "tree"]
+    for name in names:
         cluster.run_command("archive-1", "get", f"shards/{name}", tmp_path / name)
         assert read_content(tmp_path / name) == read_content(tmp_path / "sources" / name)
 
