@@ -1,4 +1,4 @@
-"""A fleet of release 0.4.0 during its upgrade: all gateways together, then each station, then each satellite."""
+"""A fleet of release 0.4.0 during its upgrade: the gateways together, then stations, then satellites."""
 
 import os
 from pathlib import Path
