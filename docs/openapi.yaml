@@ -484,6 +484,7 @@ components:
         awaits_shard_check: {type: boolean, description: "Only in the reply to a repeated pull in orbit: the shard may have been replaced. If so, the node pulls it again in its next contact."}
         abandon_command: {type: string, description: Only in the status of a failed transfer.}
         next_pass:
+          description: Omits the passes of unreachable stations, and the rest of a pass that has been cut off.
           type: object
           nullable: true
           properties: {station: {type: string}, start: {type: string, format: date-time}}

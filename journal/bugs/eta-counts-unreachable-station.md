@@ -8,6 +8,6 @@ Found by the `status` tester, a model, at the start of the round.
 
 **Fix.** `EtaCorrector` moves the capacity of such passes to the later passes of other stations.
 
-**Cost.** The orbital node still admits deadlines against that station. Its next pass, as shown, is still the plan's.
+**Cost.** The orbital node still admits deadlines against that station.
 
 **Test.** `SimulatedStatusTest.GatewaysEtaDoesNotCountOnAnUnreachableStation`.

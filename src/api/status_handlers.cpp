@@ -19,28 +19,37 @@ CatalogQuery parse_transfer_query(const ApiCall& call) {
   return query;
 }
 
+std::optional<Pass> find_next_pass(const NodeSnapshot& snapshot, NodeId orbital_node) {
+  constexpr std::size_t kSearchedPassCount = 64;
+  const StationOutages& outages = snapshot.station_outages;
+  for (Pass& pass : list_upcoming_passes(*snapshot.plan, orbital_node, snapshot.time,
+                                         outages.empty() ? 1 : kSearchedPassCount)) {
+    if (!outages.contains(pass.station) || pass.start >= outages.at(pass.station)) return std::move(pass);
+  }
+  return std::nullopt;
+}
+
 // Adds what depends on the time of the request. A status may predate a pause of this process, or be mirrored
 // from a gateway that has stopped.
 JsonWriter describe_current_transfer(TransferStatus status, const FleetView& fleet, const ApiToken& token,
                                      CustodianDetail detail) {
   const NodeSnapshot& snapshot = fleet.snapshot;
   update_lateness(status, snapshot.time);
-  const std::vector<Pass> passes =
-      is_final(status.state) ? std::vector<Pass>()
-                             : list_upcoming_passes(*snapshot.plan, status.orbital_node, snapshot.time, 1);
+  const std::optional<Pass> pass =
+      is_final(status.state) ? std::nullopt : find_next_pass(snapshot, status.orbital_node);
   // The orbital node's last ETA counts on the current pass, and the node cannot report a new one.
   const bool is_contact_overdue = fleet.get_own_role() == Role::kArchive &&
-                                  status.reason.code == ReasonCode::kWaitingForContact && !passes.empty() &&
-                                  passes.front().start <= snapshot.time;
+                                  status.reason.code == ReasonCode::kWaitingForContact && pass &&
+                                  pass->start <= snapshot.time;
   if (status.eta < snapshot.time || is_contact_overdue) status.eta.reset();
   JsonWriter transfer = describe_transfer(status, fleet.get_node_name, token, detail);
   if (get_reported_state(status) == TransferState::kFailed)
     transfer.add_field("abandon_command", fleet.format_abandon_command(status.id));
   if (is_final(status.state)) return transfer;
   std::optional<JsonWriter> next_pass;
-  for (const Pass& pass : passes) {
-    next_pass.emplace().add_field("station", fleet.get_node_name(pass.station));
-    next_pass->add_field("start", pass.start);
+  if (pass) {
+    next_pass.emplace().add_field("station", fleet.get_node_name(pass->station));
+    next_pass->add_field("start", pass->start);
   }
   transfer.add_field("next_pass", next_pass);
   return transfer;

@@ -29,6 +29,12 @@ void EtaCorrector::update_stations() {
   if (std::exchange(unreachable_stations_, stations) != stations) handle_change_();
 }
 
+StationOutages EtaCorrector::list_station_outages() const {
+  StationOutages outages;
+  for (const NodeId station : unreachable_stations_) outages[station] = WallTime::max();
+  return outages;
+}
+
 // The new ETA is the time at which the other stations have had the capacity that all had by the old one.
 void EtaCorrector::correct_status(TransferStatus& status, const NodeSummary* summary) const {
   if (unreachable_stations_.empty() || !status.eta || !status.content ||

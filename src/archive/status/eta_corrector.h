@@ -5,6 +5,7 @@
 #include "archive/status/fleet_records.h"
 #include "archive/status/transfer_status.h"
 #include "custody/messaging/peer_table.h"
+#include "transport/routing/scheduler.h"
 
 namespace obt {
 
@@ -15,6 +16,7 @@ class EtaCorrector {
   // `summary` is the last one of the transfer's orbital node, or null.
   void correct_status(TransferStatus& status, const NodeSummary* summary) const;
   const std::set<NodeId>& get_unreachable_stations() const { return unreachable_stations_; }
+  StationOutages list_station_outages() const;
 
  private:
   void update_stations();

@@ -30,6 +30,7 @@ class PassHistory {
   // Replaces the record with the same id. A pass with a contact also replaces a missed one that it overlaps.
   void put_pass(PassRecord pass);
   void erase_missed_passes(WallTime after_time);
+  void save_records();  // Adds the changes to the next commit. Otherwise a timer does.
 
   const Records& get_records() const { return records_; }
   const PassRecord* find_overlapping_pass(NodeId node, NodeId station, const PassWindow& window) const;
@@ -40,7 +41,6 @@ class PassHistory {
  private:
   void insert_record(PassRecord pass);
   void erase_record(PassId id);
-  void save_records();
 
   const NodeContext& context_;
   const std::size_t maximum_count_;

@@ -16,19 +16,21 @@ class StationReporter {
 
  private:
   void handle_gateway_contact(NodeId gateway, ContactState state);
-  void send_reports();
-  void send_report(NodeId gateway, const std::set<PassId>& ids);
+  void start_reports();
+  void send_reports(const PassHistory::Records& changed_passes);
+  void send_report(NodeId gateway, const PassHistory::Records& passes);
 
   const NodeContext& context_;
   const PeerTable& peers_;
   MessageRouter& router_;
-  const PassHistory& passes_;
+  PassHistory& passes_;
   const std::function<NodeSummary()> summarize_node_;
   std::set<PassId> changed_ids_;
+  bool is_committing_ = false;
   // For each gateway: it has the passes that ended before this time.
   std::map<NodeId, WallTime> reported_times_;
   std::map<NodeId, WallTime> first_report_times_;  // In the current contact with each gateway.
-  Timer report_timer_{context_.loop, [this] { send_reports(); }};
+  Timer report_timer_{context_.loop, [this] { start_reports(); }};
 };
 
 }  // namespace obt

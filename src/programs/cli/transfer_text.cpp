@@ -72,7 +72,7 @@ void append_pending_rows(std::vector<TableRow>& rows, const Json& transfer, Wall
         {pass["start"].get<WallTime>() <= now ? "current pass" : "next pass",
          fmt::format("{} from {}", pass["station"].get<std::string>(), describe_time(pass["start"], now))});
   } else if (transfer.contains("next_pass")) {
-    rows.push_back({"next pass", "none in the plan"});
+    rows.push_back({"next pass", "none in the plan over a reachable station"});
   }
   rows.push_back({"eta", has_value(transfer, "eta") ? describe_time(transfer["eta"], now) : "unknown"});
   if (has_value(transfer, "report_time"))

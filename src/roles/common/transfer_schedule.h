@@ -32,6 +32,7 @@ class TransferSchedule {
   std::vector<NodeId> list_rejecting_stations(Direction direction) const {
     return scheduler_->list_rejecting_stations(direction);
   }
+  StationOutages list_station_outages() const { return scheduler_->list_station_outages(); }
   std::uint64_t get_backlog_bytes(Direction direction) const;
   std::uint64_t count_crossed_bytes(const CustodyEntry& entry) const;
 

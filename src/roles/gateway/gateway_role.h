@@ -47,6 +47,7 @@ class GatewayRole final : public TransferEndpoint {
   PublicationDriver& get_publication() { return publication_; }
   PullSource& get_pulls() { return pulls_; }
   std::vector<NodeSummary> list_summaries() const override;
+  StationOutages list_station_outages() const override { return eta_corrector_.list_station_outages(); }
   bool is_out_of_service(NodeId node) const override { return decommissions_.is_out_of_service(node); }
   bool is_catching_up() const override { return publication_.is_catching_up() || !pulls_.has_read_logs(); }
 

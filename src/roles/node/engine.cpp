@@ -207,6 +207,7 @@ class NodeEngine final : public Engine {
             .nodes = std::move(summaries),
             .peer_problems = peer_problems_.list_problems(agent_.context.cluster.nodes.size()),
             .out_of_service_nodes = list_out_of_service_nodes(),
+            .station_outages = role_->list_station_outages(),
             .links = agent_.link->list_statuses(),
             .rejected_packets = agent_.link->get_rejected_packet_counts(),
             .counters = {{"stored_bytes", counters.stored_bytes},

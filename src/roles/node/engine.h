@@ -48,6 +48,7 @@ struct NodeSnapshot {
   std::vector<NodeSummary> nodes;  // This node first; on an archive node, also every node that has reported.
   std::vector<ProblemGroup> peer_problems;  // What this node itself concludes about other nodes.
   std::set<NodeId> out_of_service_nodes;
+  StationOutages station_outages;  // No ETA counts on a pass that starts before its station's outage ends.
   std::vector<LinkStatus> links;
   RejectedPacketCounts rejected_packets;
   std::map<std::string, std::uint64_t> counters;  // Monotonic, by name, such as "repair_bytes".

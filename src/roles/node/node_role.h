@@ -32,6 +32,7 @@ struct RoleServices {
 class NodeRole : public CustodyPolicy {
  public:
   virtual std::vector<NodeSummary> list_summaries() const = 0;  // This node first.
+  virtual StationOutages list_station_outages() const { return {}; }
   virtual bool is_catching_up() const { return false; }
   virtual PassLoad get_pass_load(NodeId /*peer*/) const { return {}; }  // Of an open space contact.
   virtual bool is_out_of_service(NodeId /*node*/) const { return false; }

@@ -32,6 +32,7 @@ class OrbitalRole final : public TransferEndpoint {
   void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
                     ErrorCallback error_callback) override;
   std::vector<NodeSummary> list_summaries() const override;
+  StationOutages list_station_outages() const override { return schedule_.list_station_outages(); }
   PassLoad get_pass_load(NodeId station) const override;
 
  private:

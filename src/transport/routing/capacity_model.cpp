@@ -24,6 +24,7 @@ constexpr Duration kRateSearchTime = 2s;
 constexpr double kMaximumProbeRatio = 1.5;
 constexpr Duration kMinimumUnplannedDuration = 3s;
 constexpr Duration kMinimumRejectionDuration = 900ms;  // Writes under way fill a small station for moments.
+constexpr Duration kMaximumFadeDuration = 2s;  // After the contact has closed. A restart takes less too.
 constexpr double kMaximumBacklogSeconds = 365 * 86400.0;
 constexpr BitRate kDefaultBackhaul = BitRate::from_mbps(100'000);
 
@@ -223,6 +224,30 @@ double CapacityModel::estimate_goodput_fraction(const StationHistory& history, E
   return kConservativePayloadFraction * (1 - std::max(loss_fraction, kConservativeLossFraction));
 }
 
+// In seconds, for a pass without an open contact. A station that has been cut off is assumed to stay silent
+// for the rest of the pass, and one that is late or fading for as long again.
+double CapacityModel::estimate_remaining_silence(const Pass& pass) const {
+  if (pass.start > now_) return 0;
+  const WallTime close_time = get_history(pass.station).close_time;
+  const Contact& row = *std::ranges::upper_bound(pass.rows, now_, {}, &Contact::end);
+  const bool is_cut_off = close_time > pass.start + kContactTimeout && row.uplink > BitRate{} &&
+                          row.downlink > BitRate{} &&
+                          now_ - std::max(close_time, row.start) >= kMaximumFadeDuration;
+  return is_cut_off ? to_offset(pass.end)
+                    : -to_offset(std::max({pass.start, close_time, observation_start_}));
+}
+
+StationOutages CapacityModel::list_station_outages() const {
+  StationOutages outages;
+  for (const Pass& pass : passes_) {
+    if (pass.start > now_) break;
+    if (pass.end > now_ && !get_history(pass.station).is_open &&
+        estimate_remaining_silence(pass) >= to_offset(pass.end))
+      outages[pass.station] = pass.end;
+  }
+  return outages;
+}
+
 void CapacityModel::add_planned_contacts(ContactGraph& graph, const Pass& pass, Direction direction,
                                          Estimate estimate) const {
   const StationHistory& history = get_history(pass.start <= now_ ? pass.station : kNoNode);
@@ -233,8 +258,7 @@ void CapacityModel::add_planned_contacts(ContactGraph& graph, const Pass& pass, 
                                        now_ - history.contact->start, estimate);
   } else {
     rate_factor *= availability_ * apply_rate_tolerance(rate_ratios_[to_index(direction)]);
-    // A station that is silent in its window is assumed to stay silent for as long again.
-    const double silent_seconds = -to_offset(std::max({pass.start, history.close_time, observation_start_}));
+    const double silent_seconds = estimate_remaining_silence(pass);
     const double lateness_seconds = std::min(lateness_seconds_, to_seconds(pass.end - pass.start) / 2);
     start =
         std::max({0.0, silent_seconds, to_offset(pass.start) + std::max(lateness_seconds, kStartupSeconds)});

@@ -43,6 +43,7 @@ class CapacityModel {
   ContactGraph build_admission_graph(Direction direction) const;
   std::vector<NodeId> list_rejecting_stations(Direction direction) const;   // See Scheduler.
   std::vector<NodeId> list_obstructed_stations(Direction direction) const;  // See Scheduler.
+  StationOutages list_station_outages() const;                              // See Scheduler.
   StationEstimate estimate_station(NodeId station) const;
 
  private:
@@ -65,6 +66,7 @@ class CapacityModel {
   double to_offset(WallTime time) const { return to_seconds(time - now_); }
   void learn_from_pass(const Pass& pass);
   double estimate_goodput_fraction(const StationHistory& history, Estimate estimate) const;
+  double estimate_remaining_silence(const Pass& pass) const;
   void add_planned_contacts(ContactGraph& graph, const Pass& pass, Direction direction,
                             Estimate estimate) const;
   void add_unplanned_contact(ContactGraph& graph, const StationHistory& history, Direction direction,

@@ -145,6 +145,7 @@ class ContactGraphScheduler final : public Scheduler {
   std::vector<NodeId> list_rejecting_stations(Direction direction) const override {
     return model_.list_rejecting_stations(direction);
   }
+  StationOutages list_station_outages() const override { return model_.list_station_outages(); }
   std::vector<NodeId> list_obstructed_stations(Direction direction) const override {
     return model_.list_obstructed_stations(direction);
   }

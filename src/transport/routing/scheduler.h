@@ -65,6 +65,8 @@ struct StationLoad {
   std::vector<NodeId> unreachable_stations;  // According to that gateway.
 };
 
+using StationOutages = std::map<NodeId, WallTime>;  // The expected end of each.
+
 // Pure computation on the values passed in.
 class Scheduler {
  public:
@@ -80,6 +82,8 @@ class Scheduler {
   virtual std::vector<NodeId> list_obstructed_stations(Direction direction) const = 0;
   // Those of them that no ETA counts on either.
   virtual std::vector<NodeId> list_rejecting_stations(Direction direction) const = 0;
+  // The stations that are silent in a pass, on whose rest no ETA counts.
+  virtual StationOutages list_station_outages() const = 0;
   // The time that `station` needs to forward its backlog and size_bytes more.
   virtual Duration estimate_forwarding_time(NodeId station, std::uint64_t size_bytes) const = 0;
   // `demands` are in submission order, which is stream order. A demand that is not yet admitted is

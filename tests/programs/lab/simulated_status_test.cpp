@@ -464,6 +464,33 @@ TEST_P(SimulatedStatusTest, GatewaysEtaDoesNotCountOnAnUnreachableStation) {
   run_and_list_causes();
 }
 
+TEST_P(SimulatedStatusTest, EtaDoesNotCountOnTheRestOfAPassWhoseStationHasDied) {
+  add_pass(kStation, 10s, 100s);
+  add_pass(kOtherStation, 120s, 160s);
+  add_push(20 * kBytesPerSecond);
+  scenario.events = {{17s, EventAction::kKill, kStation}};
+  checks[22s] = [this] {
+    EXPECT_GT(get_first_status(kSatellite).eta.value(), kSimulationEpoch + 120s);
+    EXPECT_THAT(get_engine(kSatellite).get_snapshot().station_outages,
+                ElementsAre(testing::Pair(kStation, kSimulationEpoch + 100s)));
+  };
+  checks[35s] = [this] {
+    EXPECT_THAT(get_engine(kArchive).get_snapshot().station_outages, ElementsAre(testing::Key(kStation)));
+  };
+  run_and_list_causes();
+}
+
+TEST_P(SimulatedStatusTest, RestartOfAStationDoesNotReduceTheFiguresOfItsPass) {
+  add_passes(3);
+  add_push(12 * kBytesPerSecond);
+  scenario.events = {{19s, EventAction::kKill, kStation, 30s}};
+  std::uint64_t reported_bytes = 0;
+  checks[45s] = [&] { reported_bytes = passes.at(0).downlink_bytes; };
+  EXPECT_EQ(run_and_list_causes().at(0), "station_down");
+  EXPECT_GT(reported_bytes, 6 * kBytesPerSecond);
+  EXPECT_GE(passes.at(0).downlink_bytes, reported_bytes);
+}
+
 TEST_P(SimulatedStatusTest, NoStationIsBlamedOnceAnOrbitalNodeReportsItsDowntime) {
   add_passes(5);
   scenario.events = {{30s, EventAction::kKill, kSatellite, 90s}};
