@@ -101,15 +101,17 @@ fuzzers:
 fuzz: fuzzers
 	$(CTEST) --timeout $$(($(FUZZ_SECONDS) + 300)) --test-dir build-fuzz/tests/fuzz
 
-lint: configure lint-python-types $(if $(shell command -v ruff),,$(TOOLS)/ruff/bin)
-	@scripts/install-packages lint
+lint: lint-python-types $(if $(shell command -v ruff),,$(TOOLS)/ruff/bin)
+	@scripts/install-packages build lint
+	cmake -S . -B build-lint -G Ninja --log-level=WARNING
 	find $(CODE_DIRECTORIES) -name '*.cpp' -o -name '*.h' | xargs clang-format-14 --dry-run --Werror
 	shellcheck .ci/run scripts/install-packages packaging/debian/*
 	ruff check $(CODE_DIRECTORIES)
 	ruff format --check $(CODE_DIRECTORIES)
-	run-clang-tidy-19 -p build -config-file .clang-tidy -quiet -j $(JOBS)
+	run-clang-tidy-19 -p build-lint -config-file .clang-tidy -quiet -j $(JOBS)
 	@# This check skips included files, and a unity unit includes every source.
-	grep -rlE '^ *using [a-zA-Z0-9_:]+;' src | xargs -P $(JOBS) -n 1 clang-tidy-19 -p build -quiet -checks='-*,misc-unused-using-decls'
+	grep -rlE '^ *using [a-zA-Z0-9_:]+;' src | xargs -P $(JOBS) -n 1 clang-tidy-19 -p build-lint -quiet \
+	  -extra-arg-before=-Wno-everything -config='{Checks: "-*,misc-unused-using-decls", WarningsAsErrors: "*"}'
 
 lint-python-types:
 	@scripts/install-packages lint
