@@ -61,7 +61,9 @@ struct ClusterConfig {
   std::optional<std::size_t> space_mtu;  // Of every space link. nullopt: it is discovered.
   // nullopt: tcp between ground nodes that reach each other directly, and otherwise `protocol`.
   std::optional<LinkProtocol> ground_protocol;
+  Path crosslink_plan;  // Empty: orbital nodes have no links to each other.
 
+  bool has_crosslinks() const { return !crosslink_plan.empty(); }
   const NodeConfig* find_node(NodeId id) const;             // Null if absent. Binary search.
   const NodeConfig& get_node(NodeId id) const;              // Throws kNotFound.
   const NodeConfig& get_node(std::string_view name) const;  // Ignores letter case. Throws kNotFound.

@@ -58,9 +58,10 @@ class ClusterReader {
   explicit ClusterReader(const Path& path) : directory_(std::filesystem::absolute(path).parent_path()) {}
 
   ClusterConfig read_cluster(const toml::table& table) && {
-    const TomlSection section(table, {"plan", "key_directory", "protocol", "ground_protocol", "space_mtu",
-                                      "archive", "nodes", "links"});
+    const TomlSection section(table, {"plan", "crosslink_plan", "key_directory", "protocol",
+                                      "ground_protocol", "space_mtu", "archive", "nodes", "links"});
     config_.plan = read_path(section, "plan", "plan.csv");
+    if (table.contains("crosslink_plan")) config_.crosslink_plan = read_path(section, "crosslink_plan", "");
     config_.key_directory = read_path(section, "key_directory", "keys");
     config_.protocol = section.parse_optional("protocol", parse_space_protocol).value_or(config_.protocol);
     if (config_.protocol == LinkProtocol::kPlainLtp) {
@@ -166,6 +167,10 @@ class ClusterReader {
                                                 config_.get_node(link.to).role == Role::kOrbital)) {
       throw section.create_error("protocol", "tcp is for ground links only");
     }
+    if (link.protocol && config_.get_node(link.from).role == Role::kOrbital &&
+        config_.get_node(link.to).role == Role::kOrbital) {
+      throw section.create_error("protocol", "does not apply to a link between two orbital nodes");
+    }
     if (link.from == link.to) throw section.create_error("to", "must differ from `from`");
     if (!link_protocols_.emplace(std::pair(link.from, link.to), link.protocol).second) {
       throw section.create_error("to", "duplicate link with the same `from` and `to`");
@@ -216,6 +221,7 @@ ClusterConfig load_cluster_config(const Path& path) {
 
 std::string format_cluster_config(const ClusterConfig& config) {
   std::string text = format_string_key("plan", config.plan.string()) +
+                     format_string_key("crosslink_plan", config.crosslink_plan.string()) +
                      format_string_key("key_directory", config.key_directory.string());
   if (config.protocol != ClusterConfig().protocol)
     text += format_string_key("protocol", to_string(config.protocol));

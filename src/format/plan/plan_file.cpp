@@ -2,11 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <unordered_map>
-
 #include "base/config/csv_table.h"
 #include "base/config/removed_node.h"
 #include "base/config/text_values.h"
+#include "format/plan/node_name_index.h"
 
 namespace obt {
 namespace {
@@ -32,19 +31,13 @@ PlanRow parse_plan_row(const CsvRow& fields) {
 // If first_unknown_name is not null, a row with a name that `cluster` lacks is skipped.
 ContactPlan read_contacts(const TextSource& source, const ClusterConfig& cluster, NodeId local_node,
                           std::string* first_unknown_name) {
-  std::unordered_map<std::string, const NodeConfig*> nodes_by_name;
-  for (const NodeConfig& node : cluster.nodes) nodes_by_name.emplace(to_lower_case(node.name), &node);
+  const NodeNameIndex names(cluster);
   const auto resolve_node = [&](const CsvRow& fields, std::string_view column, Role expected_role) {
     return fields.parse_field(column, [&](std::string_view name) -> NodeId {
-      const auto entry = nodes_by_name.find(to_lower_case(name));
-      if (entry == nodes_by_name.end() && first_unknown_name != nullptr && !name.empty()) {
-        if (first_unknown_name->empty()) *first_unknown_name = name;
-        return kNoNode;
-      }
-      const NodeConfig& node = entry != nodes_by_name.end() ? *entry->second : cluster.get_node(name);
-      if (node.role == expected_role) return node.id;
-      throw Error(ErrorCode::kInvalidArgument, "'{}' has the role {}, expected {}", name,
-                  to_string(node.role), to_string(expected_role));
+      if (first_unknown_name == nullptr || names.contains(name))
+        return names.get_node_id(name, expected_role);
+      if (first_unknown_name->empty()) *first_unknown_name = name;
+      return kNoNode;
     });
   };
   const bool is_orbital = local_node != kNoNode && cluster.get_node(local_node).role == Role::kOrbital;

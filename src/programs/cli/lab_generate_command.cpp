@@ -11,6 +11,7 @@ namespace {
 struct GenerateArguments {
   Path output_directory;
   std::string duration = "120s";
+  std::string crosslinks = "none";
   GeneratorOptions options;
 };
 
@@ -20,13 +21,14 @@ ExitStatus run_generate(GenerateArguments arguments, const GlobalOptions& global
     throw Error(ErrorCode::kAlreadyExists, "{} exists and is not empty", arguments.output_directory.string());
   }
   arguments.options.duration = parse_option("--duration", arguments.duration, parse_duration);
+  arguments.options.crosslinks = parse_option("--crosslinks", arguments.crosslinks,
+                                              parse_enum<CrosslinkTopology, kCrosslinkTopologyNames>);
   const Scenario scenario = generate_scenario(arguments.options);
   write_scenario(scenario, arguments.output_directory);
-  const Json summary{{"directory", arguments.output_directory.string()},
-                     {"node_count", scenario.nodes.size()},
-                     {"contact_count", scenario.contacts.size()},
-                     {"transfer_count", scenario.transfers.size()},
-                     {"fault_count", scenario.events.size()}};
+  const Json summary{
+      {"directory", arguments.output_directory.string()}, {"node_count", scenario.nodes.size()},
+      {"contact_count", scenario.contacts.size()},        {"crosslink_count", scenario.crosslinks.size()},
+      {"transfer_count", scenario.transfers.size()},      {"fault_count", scenario.events.size()}};
   print_result(global.use_json, summary,
                fmt::format("Wrote {}: {} nodes, {} contact rows, {} transfers, {} faults\n",
                            arguments.output_directory.string(), scenario.nodes.size(),
@@ -61,6 +63,10 @@ void register_lab_generate_command(Command lab) {
   add_option("--drift-fraction", &options.drift_fraction,
              "The probability that a pass differs from the plan");
   add_option("--fault-count", &options.fault_count, "Kills, partitions, pauses and wipes, evenly spaced");
+  add_option("--crosslinks", &arguments->crosslinks,
+             "none, ring (in each plane) or mesh (also between planes)");
+  add_option("--crosslink-mbps", &options.crosslink_mbps, "The rate of a crosslink at --bandwidth-scale 1");
+  add_option("--plane-count", &options.plane_count, "Orbital planes; 0 derives it from --orbital-count");
   command.set_footer(
       "File and storage sizes scale by bandwidth-scale / time-scale.\n"
       "Example: obt lab generate fleet --fault-count 3 && obt lab run fleet --output results");

@@ -37,6 +37,20 @@ struct ScenarioContact {
   bool operator==(const ScenarioContact&) const = default;
 };
 
+// A row of crosslinks.csv, or of crosslink_plan.csv, which ends at `rate`.
+struct ScenarioCrosslink {
+  NodeId node = kNoNode;
+  NodeId peer = kNoNode;
+  Duration start{};
+  Duration end{};
+  BitRate rate;  // Of each direction.
+  double loss_fraction = 0;
+  Duration delay{};
+  double burst_packets = 1;
+
+  bool operator==(const ScenarioCrosslink&) const = default;
+};
+
 enum class ContentKind { kRandom, kText, kCheckpoint };
 
 struct ScenarioTransfer {
@@ -97,7 +111,10 @@ struct Scenario {
   std::vector<ScenarioTransfer> transfers;  // In file order.
   std::vector<ScenarioEvent> events;        // Sorted by time.
   std::map<std::string, std::vector<ScenarioContact>> replacement_plans;  // By file name.
+  std::vector<ScenarioCrosslink> crosslink_plan;                          // What the nodes are told.
+  std::vector<ScenarioCrosslink> crosslinks;                              // What happens.
 
+  bool has_crosslinks() const { return !crosslink_plan.empty() || !crosslinks.empty(); }
   std::size_t get_header_bytes() const { return uses_ipv6 ? kIpv6UdpHeaderBytes : kIpv4UdpHeaderBytes; }
   const ScenarioNode& get_node(NodeId id) const { return nodes.at(id - 1); }
 };

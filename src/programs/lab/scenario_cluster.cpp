@@ -23,6 +23,7 @@ std::vector<LinkConfig> list_plain_links(const Scenario& scenario) {
 ClusterConfig create_cluster_config(const Scenario& scenario, const Path& directory) {
   ClusterConfig config;
   config.plan = directory / "plan.csv";
+  if (scenario.has_crosslinks()) config.crosslink_plan = directory / "crosslink_plan.csv";
   config.key_directory = directory / "keys";
   config.archive = scenario.archive.value_or(ArchiveConfig{.store = directory / "archive"});
   config.ground_protocol = scenario.ground_protocol;
@@ -51,6 +52,14 @@ std::vector<Contact> create_plan_contacts(const std::vector<ScenarioContact>& ro
         {row.node, row.station, origin + row.start, origin + row.end, row.downlink, row.uplink});
   }
   return contacts;
+}
+
+std::vector<Crosslink> create_crosslink_plan(const Scenario& scenario, WallTime origin) {
+  std::vector<Crosslink> crosslinks;
+  crosslinks.reserve(scenario.crosslink_plan.size());
+  for (const ScenarioCrosslink& row : scenario.crosslink_plan)
+    crosslinks.push_back({row.node, row.peer, origin + row.start, origin + row.end, row.rate});
+  return crosslinks;
 }
 
 std::string format_transfer_name(std::size_t transfer_index) {

@@ -3,6 +3,7 @@
 
 #include "archive/status/submission.h"
 #include "format/plan/contact_plan.h"
+#include "format/plan/crosslink_plan.h"
 #include "programs/lab/scenario.h"
 
 namespace obt {
@@ -12,6 +13,7 @@ ClusterConfig create_cluster_config(const Scenario& scenario, const Path& direct
 
 // `origin` is the wall time of the scenario's start.
 std::vector<Contact> create_plan_contacts(const std::vector<ScenarioContact>& rows, WallTime origin);
+std::vector<Crosslink> create_crosslink_plan(const Scenario& scenario, WallTime origin);
 
 // The file name of a push, or the object name of a pull: "row-1.bin" for transfer_index 0.
 std::string format_transfer_name(std::size_t transfer_index);

@@ -20,6 +20,11 @@ std::map<NodePair, Channel> create_space_channels(const Scenario& scenario) {
     add_window({contact.node, contact.station}, contact.downlink, contact.downlink_limiter);
     add_window({contact.station, contact.node}, contact.uplink, contact.uplink_limiter);
   }
+  for (const ScenarioCrosslink& row : scenario.crosslinks) {
+    for (const NodePair& pair : {NodePair(row.node, row.peer), NodePair(row.peer, row.node)})
+      windows[pair].push_back(
+          {row.start, row.end, row.rate, row.loss_fraction, row.delay, row.burst_packets});
+  }
   std::map<NodePair, Channel> channels;
   for (auto& [pair, pair_windows] : windows) {
     const std::uint64_t seed =

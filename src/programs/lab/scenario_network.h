@@ -9,7 +9,7 @@ using NodePair = std::pair<NodeId, NodeId>;  // Sender, receiver.
 
 std::vector<NodeId> list_nodes(const Scenario& scenario, Role role);
 
-// Both directions of every pair that has a contact. Other space pairs never communicate.
+// Both directions of every pair that has a contact or a crosslink. Other space pairs never communicate.
 std::map<NodePair, Channel> create_space_channels(const Scenario& scenario);
 
 // A ground datagram crosses its sender's egress channel, and then its receiver's ingress channel.

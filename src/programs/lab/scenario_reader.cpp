@@ -43,6 +43,19 @@ RateLimiter read_limiter(const CsvRow& row, std::string_view depth_column) {
   return limiter;
 }
 
+// `window` is the ScenarioContact or the ScenarioCrosslink of `row`, here and in the next function.
+void check_interval(const CsvRow& row, const auto& window) {
+  if (window.start < window.end) return;
+  throw Error(ErrorCode::kInvalidArgument, "end={} is not after start={}", row.get_text("end"),
+              row.get_text("start"));
+}
+
+void read_loss_and_delay(const CsvRow& row, auto& window) {
+  window.loss_fraction = read_number(row, "loss_percent", 0, 100) / 100;
+  window.delay = from_seconds(read_number(row, "delay_ms", 0, kMaximumSeconds) / 1000);
+  if (row.has_value("burst_packets")) window.burst_packets = read_number(row, "burst_packets", 1, 1e9);
+}
+
 class ScenarioReader {
  public:
   explicit ScenarioReader(Path directory) : directory_(std::move(directory)) {}
@@ -54,17 +67,27 @@ class ScenarioReader {
         directory_ / "contacts.csv",
         {"node", "station", "start", "end", "downlink_mbps", "uplink_mbps", "loss_percent", "delay_ms"},
         [this](const CsvRow& row) { add_contact(row); });
+    read_optional_table(
+        "crosslink_plan.csv", {"node", "peer", "start", "end", "mbps"},
+        [this](const CsvRow& row) { scenario_.crosslink_plan.push_back(read_crosslink(row)); });
+    read_optional_table("crosslinks.csv",
+                        {"node", "peer", "start", "end", "mbps", "loss_percent", "delay_ms"},
+                        [this](const CsvRow& row) { add_crosslink(row); });
     read_csv_table(directory_ / "transfers.csv", {"time", "node", "direction", "stream", "size_bytes"},
                    [this](const CsvRow& row) { add_transfer(row); });
-    if (std::filesystem::exists(directory_ / "events.csv")) {
-      read_csv_table(directory_ / "events.csv", {"time", "action", "target"},
-                     [this](const CsvRow& row) { add_event(row); });
-    }
+    read_optional_table("events.csv", {"time", "action", "target"},
+                        [this](const CsvRow& row) { add_event(row); });
     std::ranges::stable_sort(scenario_.events, {}, &ScenarioEvent::time);
     return std::move(scenario_);
   }
 
  private:
+  void read_optional_table(std::string_view file_name, const std::vector<std::string_view>& required_columns,
+                           const std::function<void(const CsvRow&)>& handle_row) const {
+    if (std::filesystem::exists(directory_ / file_name))
+      read_csv_table(directory_ / file_name, required_columns, handle_row);
+  }
+
   void read_settings() {
     const toml::table table = parse_toml_file(directory_ / "scenario.toml");
     const TomlSection section(table, {"name", "description", "seed", "duration_s", "drain_s", "mtu",
@@ -138,9 +161,38 @@ class ScenarioReader {
                                   .end = read_seconds(row, "end", -kMaximumSeconds),
                                   .downlink = row.get_mbps("downlink_mbps"),
                                   .uplink = row.get_mbps("uplink_mbps")};
-    if (contact.start < contact.end) return contact;
-    throw Error(ErrorCode::kInvalidArgument, "end={} is not after start={}", row.get_text("end"),
-                row.get_text("start"));
+    check_interval(row, contact);
+    return contact;
+  }
+
+  ScenarioCrosslink read_crosslink(const CsvRow& row) const {
+    const ScenarioCrosslink crosslink{.node = read_node(row, "node", Role::kOrbital),
+                                      .peer = read_node(row, "peer", Role::kOrbital),
+                                      .start = read_seconds(row, "start", -kMaximumSeconds),
+                                      .end = read_seconds(row, "end", -kMaximumSeconds),
+                                      .rate = row.get_mbps("mbps")};
+    if (crosslink.node == crosslink.peer)
+      throw Error(ErrorCode::kInvalidArgument, "node and peer are both \"{}\"", row.get_text("node"));
+    check_interval(row, crosslink);
+    return crosslink;
+  }
+
+  void add_crosslink(const CsvRow& row) {
+    ScenarioCrosslink crosslink = read_crosslink(row);
+    read_loss_and_delay(row, crosslink);
+    reserve_interval(std::minmax(crosslink.node, crosslink.peer), crosslink.start, crosslink.end);
+    scenario_.crosslinks.push_back(crosslink);
+  }
+
+  // Throws if an earlier row of `pair` overlaps the interval.
+  void reserve_interval(std::pair<NodeId, NodeId> pair, Duration start, Duration end) {
+    auto& starts = start_times_by_end_[pair];
+    if (const auto other = starts.upper_bound(start); other != starts.end() && other->second < end) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  "this row overlaps the same pair's row with start={} and end={}", to_seconds(other->second),
+                  to_seconds(other->first));
+    }
+    starts[end] = start;
   }
 
   std::vector<ScenarioContact> read_plan(const std::string& file_name) const {
@@ -153,23 +205,13 @@ class ScenarioReader {
 
   void add_contact(const CsvRow& row) {
     ScenarioContact contact = read_window(row);
-    contact.loss_fraction = read_number(row, "loss_percent", 0, 100) / 100;
-    contact.delay = from_seconds(read_number(row, "delay_ms", 0, kMaximumSeconds) / 1000);
-    if (!row.get_text("burst_packets").empty())
-      contact.burst_packets = read_number(row, "burst_packets", 1, 1e9);
+    read_loss_and_delay(row, contact);
     contact.downlink_limiter = read_limiter(row, "downlink_queue_ms");
     contact.uplink_limiter = read_limiter(row, "uplink_queue_ms");
     if (!row.get_text("bit_error_rate").empty())
       contact.bit_error_rate = read_number(row, "bit_error_rate", 0, 1);
 
-    auto& starts = start_times_by_end_[{contact.node, contact.station}];
-    if (const auto other = starts.upper_bound(contact.start);
-        other != starts.end() && other->second < contact.end) {
-      throw Error(ErrorCode::kInvalidArgument,
-                  "this row overlaps the same pair's row with start={} and end={}", to_seconds(other->second),
-                  to_seconds(other->first));
-    }
-    starts[contact.end] = contact.start;
+    reserve_interval({contact.node, contact.station}, contact.start, contact.end);
     if (!row.get_text("uplink_start").empty())
       split_at_uplink_start(contact, from_seconds(read_number(row, "uplink_start", row.get_number("start"),
                                                               row.get_number("end"))));

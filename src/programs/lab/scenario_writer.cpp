@@ -68,6 +68,23 @@ std::string format_contacts(const Scenario& scenario) {
   return text;
 }
 
+enum class CrosslinkTable { kPlanned, kActual };
+
+std::string format_crosslink_table(const Scenario& scenario, CrosslinkTable table) {
+  const bool is_actual = table == CrosslinkTable::kActual;
+  std::string text =
+      fmt::format("node,peer,start,end,mbps{}\n", is_actual ? ",loss_percent,delay_ms,burst_packets" : "");
+  for (const ScenarioCrosslink& row : is_actual ? scenario.crosslinks : scenario.crosslink_plan) {
+    text += fmt::format("{},{},{},{},{}", format_node(scenario, row.node), format_node(scenario, row.peer),
+                        to_seconds(row.start), to_seconds(row.end), row.rate.to_mbps());
+    if (is_actual)
+      text += fmt::format(",{:.10g},{},{}", row.loss_fraction * 100, to_seconds(row.delay * 1000),
+                          row.burst_packets);
+    text += '\n';
+  }
+  return text;
+}
+
 std::string format_transfers(const Scenario& scenario) {
   std::string text =
       "time,node,direction,stream,size_bytes,deadline,if_infeasible,priority,content,ordered_by,file\n";
@@ -108,6 +125,12 @@ void write_scenario(const Scenario& scenario, const Path& directory) {
   write_output_file(directory / "contacts.csv", format_contacts(scenario));
   write_output_file(directory / "transfers.csv", format_transfers(scenario));
   write_output_file(directory / "events.csv", format_events(scenario));
+  if (scenario.has_crosslinks()) {
+    write_output_file(directory / "crosslink_plan.csv",
+                      format_crosslink_table(scenario, CrosslinkTable::kPlanned));
+    write_output_file(directory / "crosslinks.csv",
+                      format_crosslink_table(scenario, CrosslinkTable::kActual));
+  }
   for (const auto& [file_name, plan] : scenario.replacement_plans) {
     write_output_file(directory / file_name, format_plan(scenario, plan));
   }

@@ -62,6 +62,14 @@ TEST(ClusterConfigTest, ReadsWhatItFormats) {
   EXPECT_EQ(format_cluster_config(load_text(text)), text);
 }
 
+// Release 0.4.0 rejects the key.
+TEST(ClusterConfigTest, FormatsCrosslinkPlanOnlyIfItIsSet) {
+  EXPECT_THAT(format_cluster_config(load_text(kCluster)), testing::Not(testing::HasSubstr("crosslink")));
+  const ClusterConfig config = load_text("crosslink_plan = \"ring.csv\"\n" + kCluster);
+  EXPECT_EQ(config.crosslink_plan, config.plan.parent_path() / "ring.csv");
+  EXPECT_EQ(load_text(format_cluster_config(config)).crosslink_plan, config.crosslink_plan);
+}
+
 TEST(ClusterConfigTest, ReportsLineAndCause) {
   const std::vector<std::array<std::string, 3>> cases = {
       {"storage_bytes", "storage", ":10: storage: unknown key"},

@@ -46,6 +46,46 @@ TEST_F(MetricsTest, IdealSenderUsesOverlappingContacts) {
   EXPECT_DOUBLE_EQ(get_value("/ideal_push_latency_with_outages_s/max"), 11.8);
 }
 
+struct CrosslinkMetricsTest : MetricsTest {
+  static constexpr NodeId kRelay = 5;
+  static constexpr NodeId kPassHolder = 6;
+
+  // The first pass belongs to a node two hops away.
+  CrosslinkMetricsTest() {
+    scenario.nodes.insert(scenario.nodes.end(), {{"relay", Role::kOrbital}, {"holder", Role::kOrbital}});
+    scenario.contacts[0].node = kPassHolder;
+    scenario.crosslinks = {{kRelay, kSatellite, 0s, 60s, BitRate{80'000}},
+                           {kRelay, kPassHolder, 0s, 60s, BitRate{80'000}}};
+  }
+};
+
+TEST_F(CrosslinkMetricsTest, PassCountsWhileConnectedNodeHasBytesLeft) {
+  EXPECT_DOUBLE_EQ(get_value("/passes/0/downlink/efficiency"), 1800.0 / 2000);
+  EXPECT_DOUBLE_EQ(get_value("/duplicate_fraction"), 0);
+  EXPECT_DOUBLE_EQ(get_value("/ideal_push_latency_s/max"), 10.8);
+  scenario.crosslinks[1].start = 10500ms;
+  EXPECT_DOUBLE_EQ(get_value("/downlink/capacity_bytes"), 1500);
+  EXPECT_DOUBLE_EQ(get_value("/ideal_push_latency_s/max"), 11.3);
+}
+
+TEST_F(CrosslinkMetricsTest, CapacityIsLimitedByAllRoutesTogether) {
+  scenario.crosslinks[0].rate = {4'000};
+  scenario.crosslinks[0].loss_fraction = 0.5;
+  EXPECT_DOUBLE_EQ(get_value("/downlink/capacity_bytes"), 500);
+  scenario.crosslinks.push_back({kSatellite, kPassHolder, 0s, 60s, BitRate{4'000}});
+  EXPECT_DOUBLE_EQ(get_value("/downlink/capacity_bytes"), 1500);
+  EXPECT_DOUBLE_EQ(get_value("/ideal_push_latency_s/max"), 11.4);
+}
+
+TEST_F(CrosslinkMetricsTest, IdealSenderServesOldestFileOfAnySourceFirst) {
+  scenario.transfers[1].node = kPassHolder;
+  scenario.transfers[1].time = 2s;
+  EXPECT_DOUBLE_EQ(get_value("/ideal_push_latency_s/max"), 9.9);
+  EXPECT_DOUBLE_EQ(get_value("/mean_ideal_push_latency_s"), 9.85);
+  observation.faults = {{FaultType::kCrash, kRelay, 0s}};
+  EXPECT_DOUBLE_EQ(get_value("/ideal_push_latency_with_outages_s/max"), 29.9);
+}
+
 TEST_F(MetricsTest, AdjacentContactRowsAreOnePass) {
   scenario.contacts[1] = scenario.contacts[0];
   scenario.contacts[0].end = scenario.contacts[1].start = 11s;

@@ -16,7 +16,9 @@ const std::string kEventHeader = "time,action,target,duration_s,argument\n";
 
 Scenario read_with_file(const std::string& file_name, const std::string& text) {
   const TemporaryDirectory directory;
-  write_scenario(read_scenario("scenarios/steady"), directory.get_path());
+  write_scenario(
+      read_scenario(file_name.starts_with("crosslink") ? "scenarios/crosslinks_dead" : "scenarios/steady"),
+      directory.get_path());
   write_output_file(directory.get_path() / file_name, text);
   return read_scenario(directory.get_path());
 }
@@ -39,6 +41,30 @@ TEST(ScenarioFileTest, ReadsUnits) {
             (ScenarioContact{1, 3, 41500ms, 49s, {1'200'000'000}, {20'000'000}, 0.05, 30ms, 1}));
   EXPECT_EQ(scenario.transfers.at(0),
             (ScenarioTransfer{0s, 1, Direction::kPush, "checkpoints", 2'500'000'000}));
+}
+
+TEST(ScenarioFileTest, WritesCrosslinksAsItReadsThem) {
+  const Scenario scenario = read_scenario("scenarios/crosslink_shared_pass");
+  EXPECT_EQ(scenario.crosslink_plan.at(1), (ScenarioCrosslink{2, 3, 0s, 45s, {200'000'000}}));
+  EXPECT_EQ(scenario.crosslinks.at(1), (ScenarioCrosslink{2, 3, 0s, 45s, {200'000'000}, 0.005, 12ms, 1}));
+  const TemporaryDirectory directory;
+  write_scenario(scenario, directory.get_path());
+  EXPECT_EQ(read_scenario(directory.get_path()).crosslink_plan, scenario.crosslink_plan);
+  EXPECT_EQ(read_scenario(directory.get_path()).crosslinks, scenario.crosslinks);
+}
+
+TEST(ScenarioFileTest, NamesLineAndCauseOfBadCrosslink) {
+  const std::string header = "node,peer,start,end,mbps,loss_percent,delay_ms\nsat-01,sat-02,0,5,10,0,1\n";
+  for (const auto& [row, cause] : std::map<std::string, std::string>{
+           {"sat-01,gs-01,0,5,10,0,1", "column peer: node \"gs-01\" must have role = \"orbital\""},
+           {"sat-01,SAT-01,0,5,10,0,1", "node and peer are both \"sat-01\""},
+           {"sat-01,sat-03,5,5,10,0,1", "end=5 is not after start=5"},
+           {"sat-02,sat-01,4,9,10,0,1", "this row overlaps the same pair's row with start=0 and end=5"}}) {
+    EXPECT_THAT(read_error_with_file("crosslinks.csv", header + row),
+                testing::EndsWith("crosslinks.csv:3: " + cause));
+  }
+  EXPECT_THAT(read_error_with_file("crosslink_plan.csv", "node,peer,start,end\n"),
+              testing::HasSubstr("mbps"));
 }
 
 TEST(ScenarioFileTest, ReadsSizesWithThousandsSeparators) {

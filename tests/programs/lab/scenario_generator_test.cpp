@@ -7,6 +7,27 @@
 namespace obt {
 namespace {
 
+TEST(ScenarioGeneratorTest, RingsJoinEachPlaneAndMeshesAlsoJoinPlanes) {
+  GeneratorOptions options{.orbital_count = 48, .station_count = 2, .duration = 60s, .plane_count = 4};
+  const Scenario plain = generate_scenario(options);
+  options.crosslinks = CrosslinkTopology::kRing;
+  const Scenario ring = generate_scenario(options);
+  EXPECT_EQ(ring.contacts, plain.contacts);
+  EXPECT_EQ(ring.transfers, plain.transfers);
+  ASSERT_EQ(ring.crosslinks.size(), 48U);
+  EXPECT_EQ(ring.crosslinks[0], (ScenarioCrosslink{1, 5, 0s, 60s, BitRate::from_mbps(20), 0.001, 12ms}));
+
+  options.crosslinks = CrosslinkTopology::kMesh;
+  const Scenario mesh = generate_scenario(options);
+  EXPECT_GT(mesh.crosslinks.size(), 96U);
+  for (const ScenarioCrosslink& row : mesh.crosslinks)
+    EXPECT_EQ(row.end - row.start == 60s, (row.peer - row.node) % 4 == 0) << row.node << ' ' << row.peer;
+
+  options.crosslinks = CrosslinkTopology::kRing;
+  options.plane_count = 12;
+  EXPECT_THROW(generate_scenario(options), Error);
+}
+
 TEST(ScenarioGeneratorTest, RespectsPassLengthsAndAntennaLimits) {
   std::map<std::size_t, Duration> orbital_ends;
   std::map<std::size_t, std::vector<Duration>> station_ends;

@@ -1,5 +1,9 @@
 #include "programs/lab/analysis/link_usage.h"
 
+#include <deque>
+
+#include "programs/lab/analysis/space_network.h"
+
 namespace obt {
 namespace {
 
@@ -7,11 +11,6 @@ namespace {
 Range to_time_range(Duration start, Duration end) {
   return {static_cast<std::uint64_t>(std::max(start, 0ns).count()),
           static_cast<std::uint64_t>(std::max(end, 0ns).count())};
-}
-
-double get_bytes_per_second(const ScenarioContact& contact, Direction direction) {
-  const BitRate rate = direction == Direction::kPush ? contact.downlink : contact.uplink;
-  return static_cast<double>(rate.bits_per_second) / 8 * (1 - contact.loss_fraction);
 }
 
 class SpaceLinkMeter {
@@ -25,10 +24,10 @@ class SpaceLinkMeter {
   SpaceLinkUsage measure_usage() {
     for (const ObservedTraceEvent* observed : run_.trace) count_event(*observed);
     find_backlog_times();
-    for (std::size_t index = 0; index < run_.passes.size(); ++index) count_capacity(index);
+    for (const Direction direction : {Direction::kPush, Direction::kPull}) count_capacity(direction);
     // Bytes of an excluded row count only if the capacity that they used does.
     for (const ExcludedCrossing& crossing : excluded_crossings_) {
-      const IntervalSet& backlog_times = backlog_times_[{crossing.pass->node, crossing.direction}];
+      const IntervalSet& backlog_times = backlog_times_[{crossing.node, crossing.direction}];
       if (!backlog_times.contains_range(to_time_range(crossing.time, crossing.time + 1ns))) continue;
       crossing.pass->get_usage(crossing.direction).new_bytes += crossing.new_bytes;
       crossing.pass->get_usage(crossing.direction).new_file_bytes += crossing.new_bytes;
@@ -39,6 +38,7 @@ class SpaceLinkMeter {
  private:
   struct ExcludedCrossing {
     PassMetrics* pass = nullptr;
+    NodeId node = kNoNode;  // The transfer's orbital node.
     Direction direction = Direction::kPush;
     Duration time{};
     std::uint64_t new_bytes = 0;
@@ -85,7 +85,8 @@ class SpaceLinkMeter {
       usage.new_file_bytes += 1.0 * run_.scenario.transfers[row_index].size_bytes /
                               run_.rows[row_index].payload_bytes * new_bytes;
     } else {
-      excluded_crossings_.push_back({&pass, event.direction, observed.time, new_bytes});
+      excluded_crossings_.push_back(
+          {&pass, run_.scenario.transfers[row_index].node, event.direction, observed.time, new_bytes});
     }
     crossed |= event.ranges;
     if (crossed.contains_range({0, run_.rows[row_index].payload_bytes}))
@@ -103,14 +104,30 @@ class SpaceLinkMeter {
     }
   }
 
-  void count_capacity(std::size_t pass_index) {
-    for (const ScenarioContact& contact : run_.passes[pass_index].rows) {
-      for (const Direction direction : {Direction::kPush, Direction::kPull}) {
-        const IntervalSet times =
-            to_time_range(contact.start, contact.end) & backlog_times_[{contact.node, direction}];
-        usage_.passes[pass_index].get_usage(direction).capacity_bytes +=
-            get_bytes_per_second(contact, direction) * to_seconds(Duration(times.count_bytes()));
+  // The capacity is the maximum flow between the ground and the nodes that have bytes left.
+  void count_capacity(Direction direction) {
+    std::map<Duration, std::vector<NodeId>> toggled_nodes{
+        {kUnlimitedDuration, {}}};  // Their backlog starts or ends.
+    for (const NodeId node : list_nodes(run_.scenario, Role::kOrbital)) {
+      for (const Range times : backlog_times_[{node, direction}]) {
+        for (const std::uint64_t time : {times.begin, times.end})
+          toggled_nodes[Duration(time)].push_back(node);
       }
+    }
+    SpaceNetwork network(list_space_edges(run_, direction));
+    std::set<NodeId> backlogged_nodes;
+    for (Duration time{}; time < kUnlimitedDuration;) {
+      if (const auto toggled = toggled_nodes.extract(time)) {
+        for (const NodeId node : toggled.mapped()) {
+          if (backlogged_nodes.erase(node) == 0) backlogged_nodes.insert(node);
+        }
+      }
+      network.advance_time(time);
+      for (const NodeId node : backlogged_nodes) network.add_maximum_flow(node);
+      const Duration end = std::min(toggled_nodes.begin()->first, network.get_next_change_time());
+      for (const auto& [pass_index, rate] : network.get_pass_rates())
+        usage_.passes[pass_index].get_usage(direction).capacity_bytes += rate * to_seconds(end - time);
+      time = end;
     }
   }
 
@@ -121,36 +138,50 @@ class SpaceLinkMeter {
   std::map<std::pair<NodeId, Direction>, IntervalSet> backlog_times_;
 };
 
-// Sends one node's files first in, first out, at the summed rate of all its contacts.
-class IdealSender {
- public:
-  void add_window(Range times, double bytes_per_second) {
-    rate_changes_[Duration(times.begin)] += bytes_per_second;
-    rate_changes_[Duration(times.end)] -= bytes_per_second;
-  }
-
-  // Returns the completion time. Call it in order of submission_time.
-  Duration send_file(Duration submission_time, double remaining_bytes) {
-    time_ = std::max(time_, submission_time);
-    while (remaining_bytes > 0) {
-      if (rate_changes_.empty()) return time_ = kUnlimitedDuration;
-      const auto [change_time, rate_change] = *rate_changes_.begin();
-      const double available_bytes = bytes_per_second_ * to_seconds(std::max(change_time - time_, 0ns));
-      if (available_bytes >= remaining_bytes)
-        return time_ += from_seconds(remaining_bytes / bytes_per_second_);
-      remaining_bytes -= available_bytes;
-      time_ = std::max(time_, change_time);
-      bytes_per_second_ += rate_change;
-      rate_changes_.erase(rate_changes_.begin());
+// Each node sends its files first in, first out, over all passes that it reaches, and relays store nothing.
+// An older file takes all the capacity that it can use. `pushes` are sorted by time, as is the result.
+std::vector<Duration> compute_completion_times(const std::vector<const ScenarioTransfer*>& pushes,
+                                               SpaceNetwork network) {
+  std::vector<Duration> completion_times(pushes.size(), kUnlimitedDuration);
+  std::map<NodeId, std::deque<std::size_t>> queues;  // Of indexes into `pushes`.
+  std::map<std::size_t, double> remaining_bytes;     // Of the first push of each queue.
+  std::size_t submitted_count = 0;
+  for (Duration time{}; time < kUnlimitedDuration;) {
+    for (; submitted_count < pushes.size() && pushes[submitted_count]->time <= time; ++submitted_count) {
+      std::deque<std::size_t>& queue = queues[pushes[submitted_count]->node];
+      if (queue.empty()) remaining_bytes[submitted_count] = pushes[submitted_count]->size_bytes;
+      queue.push_back(submitted_count);
     }
-    return time_;
+    network.advance_time(time);
+    Duration end =
+        std::min(network.get_next_change_time(),
+                 submitted_count < pushes.size() ? pushes[submitted_count]->time : kUnlimitedDuration);
+    struct Progress {
+      std::size_t index;
+      double rate;
+      Duration completion_time;
+    };
+    std::vector<Progress> progress;
+    for (const auto& [index, size_bytes] : remaining_bytes) {
+      const double rate = size_bytes > 0 ? network.add_maximum_flow(pushes[index]->node) : 1;
+      if (rate == 0) continue;
+      const double seconds = std::min(size_bytes / rate, to_seconds(kUnlimitedDuration));
+      end = std::min(
+          end, progress.emplace_back(Progress{index, rate, time + from_seconds(seconds)}).completion_time);
+    }
+    for (const auto& [index, rate, completion_time] : progress) {
+      remaining_bytes[index] = std::max(0.0, remaining_bytes[index] - rate * to_seconds(end - time));
+      if (completion_time > end) continue;
+      completion_times[index] = end;
+      remaining_bytes.erase(index);
+      std::deque<std::size_t>& queue = queues[pushes[index]->node];
+      queue.pop_front();
+      if (!queue.empty()) remaining_bytes[queue.front()] = pushes[queue.front()]->size_bytes;
+    }
+    time = end;
   }
-
- private:
-  std::map<Duration, double> rate_changes_;
-  Duration time_{};
-  double bytes_per_second_ = 0;
-};
+  return completion_times;
+}
 
 IntervalSet find_crash_times(const RunIndex& run, NodeId node) {
   IntervalSet times;
@@ -170,13 +201,18 @@ bool is_measured(const RowOutcome& outcome) {
 }
 
 std::vector<Duration> compute_ideal_push_latencies(const RunIndex& run, OutageModel model) {
-  std::map<NodeId, IdealSender> senders;
-  for (const ScenarioContact& contact : run.scenario.contacts) {
-    IntervalSet times = to_time_range(contact.start, contact.end);
-    if (model == OutageModel::kExcludeCrashedNodes)
-      times -= find_crash_times(run, contact.node) | find_crash_times(run, contact.station);
-    for (const Range window : times)
-      senders[contact.node].add_window(window, get_bytes_per_second(contact, Direction::kPush));
+  std::vector<SpaceEdge> edges;
+  for (SpaceEdge edge : list_space_edges(run, Direction::kPush)) {
+    IntervalSet times = to_time_range(edge.start, edge.end);
+    if (model == OutageModel::kExcludeCrashedNodes) {
+      const NodeId peer = edge.peer != kNoNode ? edge.peer : run.passes[edge.pass_index].station;
+      times -= find_crash_times(run, edge.node) | find_crash_times(run, peer);
+    }
+    for (const Range window : times) {
+      edge.start = Duration(window.begin);
+      edge.end = Duration(window.end);
+      edges.push_back(edge);
+    }
   }
   std::vector<const ScenarioTransfer*> pushes;
   for (std::size_t index = 0; index < run.rows.size(); ++index) {
@@ -185,12 +221,9 @@ std::vector<Duration> compute_ideal_push_latencies(const RunIndex& run, OutageMo
       pushes.push_back(&transfer);
   }
   std::ranges::stable_sort(pushes, {}, &ScenarioTransfer::time);
-  std::vector<Duration> latencies;
-  for (const ScenarioTransfer* push : pushes) {
-    const Duration completion_time =
-        senders[push->node].send_file(push->time, static_cast<double>(push->size_bytes));
-    latencies.push_back(std::min(completion_time, run.observation.end_time) - push->time);
-  }
+  std::vector<Duration> latencies = compute_completion_times(pushes, SpaceNetwork(std::move(edges)));
+  for (std::size_t index = 0; index < pushes.size(); ++index)
+    latencies[index] = std::min(latencies[index], run.observation.end_time) - pushes[index]->time;
   return latencies;
 }
 

@@ -1,5 +1,7 @@
 #include "programs/lab/analysis/metrics.h"
 
+#include <numeric>
+
 #include "programs/lab/analysis/link_usage.h"
 
 namespace obt {
@@ -97,7 +99,8 @@ std::optional<Percentiles> compute_percentiles(std::vector<Duration> samples) {
   const auto get_percentile = [&](std::size_t percent) {
     return samples[(samples.size() * percent + 99) / 100 - 1];
   };
-  return Percentiles{get_percentile(50), get_percentile(99), samples.back()};
+  return Percentiles{get_percentile(50), get_percentile(99), samples.back(),
+                     std::reduce(samples.begin(), samples.end()) / std::ssize(samples)};
 }
 
 std::optional<double> LinkUsage::get_efficiency() const { return compute_ratio(new_bytes, capacity_bytes); }

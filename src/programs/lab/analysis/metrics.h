@@ -9,6 +9,7 @@ struct Percentiles {  // Nearest rank.
   Duration p50{};
   Duration p99{};
   Duration maximum{};
+  Duration mean{};
 };
 std::optional<Percentiles> compute_percentiles(std::vector<Duration> samples);
 

@@ -52,6 +52,7 @@ RunIndex::RunIndex(const Scenario& run_scenario, const Observation& run_observat
   for (const ObservedTraceEvent& event : observation.trace) trace.push_back(&event);
   std::ranges::stable_sort(trace, {}, &ObservedTraceEvent::time);
   index_passes();
+  index_crosslink_groups();
 }
 
 std::optional<std::size_t> RunIndex::find_row_index(const TransferId& id) const {
@@ -61,6 +62,21 @@ std::optional<std::size_t> RunIndex::find_row_index(const TransferId& id) const 
 
 std::optional<std::size_t> RunIndex::find_pass_index(NodeId first, NodeId second, Duration time) const {
   const auto [node, station] = is_orbital(first) ? NodePair(first, second) : NodePair(second, first);
+  const auto group = crosslink_groups_.find(node);
+  if (group == crosslink_groups_.end()) return find_own_pass_index(node, station, time);
+  std::optional<std::size_t> best_index;
+  const auto get_rank = [&](std::size_t index) {
+    return std::pair(std::min(passes[index].end, time),
+                     passes[index].node == first || passes[index].node == second);
+  };
+  for (const NodeId member : *group->second) {
+    const std::optional<std::size_t> index = find_own_pass_index(member, station, time);
+    if (index && (!best_index || get_rank(*index) > get_rank(*best_index))) best_index = index;
+  }
+  return best_index;
+}
+
+std::optional<std::size_t> RunIndex::find_own_pass_index(NodeId node, NodeId station, Duration time) const {
   auto pass =
       std::ranges::upper_bound(passes, std::tuple(node, station, time), {}, [](const ActualPass& candidate) {
         return std::tuple(candidate.node, candidate.station, candidate.start);
@@ -219,6 +235,18 @@ void RunIndex::index_passes() {
     if (!is_adjacent) passes.push_back({row.node, row.station, row.start});
     passes.back().end = row.end;
     passes.back().rows.push_back(row);
+  }
+}
+
+void RunIndex::index_crosslink_groups() {
+  for (const ScenarioCrosslink& row : scenario.crosslinks) {
+    for (const NodeId node : {row.node, row.peer})
+      crosslink_groups_.try_emplace(node, std::make_shared<std::set<NodeId>>(std::set{node}));
+    const auto group = crosslink_groups_.at(row.node);
+    const auto other_group = crosslink_groups_.at(row.peer);
+    if (group == other_group) continue;
+    for (const NodeId member : *other_group) crosslink_groups_[member] = group;
+    group->merge(*other_group);
   }
 }
 

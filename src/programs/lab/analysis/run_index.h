@@ -53,7 +53,8 @@ class RunIndex {
   RunIndex(const Scenario& run_scenario, const Observation& run_observation);
 
   std::optional<std::size_t> find_row_index(const TransferId& id) const;
-  // The latest pass of the two nodes, in either order, that started by `time`.
+  // The latest pass of the two nodes, in either order, that started by `time`. With crosslinks, it may be the
+  // station's pass of another orbital node, if that ended later.
   std::optional<std::size_t> find_pass_index(NodeId first, NodeId second, Duration time) const;
   bool is_orbital(NodeId node) const;
   // The fault by `time` that removed the row's submission from the disk or the store that had accepted it.
@@ -96,8 +97,12 @@ class RunIndex {
  private:
   void index_status(const TransferStatus& status, std::size_t row_index);
   void index_passes();
+  void index_crosslink_groups();
+  std::optional<std::size_t> find_own_pass_index(NodeId node, NodeId station, Duration time) const;
   RowOutcome determine_outcome(std::size_t row_index) const;
 
+  // For each node with a crosslink: the nodes that the run's crosslinks join to it, and itself.
+  std::map<NodeId, std::shared_ptr<std::set<NodeId>>> crosslink_groups_;
   std::unordered_map<TransferId, std::size_t> row_indexes_;
   std::unordered_map<TransferId, std::uint64_t>
       payload_sizes_;  // A row that is submitted twice can have two.

@@ -32,12 +32,16 @@ Json describe_statistics(const EmulatorStatistics& statistics,
                          const std::function<bool(NodeId)>& is_orbital) {
   ChannelCounters downlink;
   ChannelCounters uplink;
-  for (const auto& [pair, counters] : statistics.channels)
-    (is_orbital(pair.first) ? downlink : uplink) += counters;
+  ChannelCounters crosslink;
+  for (const auto& [pair, counters] : statistics.channels) {
+    ChannelCounters& orbital_counters = is_orbital(pair.second) ? crosslink : downlink;
+    (is_orbital(pair.first) ? orbital_counters : uplink) += counters;
+  }
   const Duration mean_lateness =
       statistics.total_lateness / std::max<std::int64_t>(statistics.delivered_count, 1);
   return {{"downlink", describe_counters(downlink)},
           {"uplink", describe_counters(uplink)},
+          {"crosslink", describe_counters(crosslink)},
           {"ground", describe_counters(statistics.ground)},
           {"overrun_count", statistics.overrun_count},
           {"mean_lateness_ms", to_seconds(mean_lateness * 1000)},

@@ -1,8 +1,11 @@
 #include "programs/lab/generator/fleet_geometry.h"
 
+#include <boost/qvm/vec_operations.hpp>
 #include <cmath>
+#include <set>
 
 #include "programs/planning/antenna_limits.h"
+#include "programs/planning/orbit/ephemeris.h"
 #include "programs/planning/orbit/visibility.h"
 #include "programs/planning/search/contact_scheduler.h"
 
@@ -15,6 +18,8 @@ constexpr double kInclinationDegrees = 97.6;
 constexpr Duration kMinimumContact = 6min;
 constexpr Duration kAntennaSetup = 30s;
 constexpr Duration kPeriodMargin = 30min;  // Keeps the first contacts of all antennas from starting together.
+constexpr double kMaximumCrosslinkRangeKm = 5000;  // A longer line of sight passes below 80 km.
+constexpr double kLightSpeedKmPerSecond = 299'792.458;
 constexpr double kSearchEffort = 0.02;
 
 struct NamedSite {
@@ -38,8 +43,9 @@ constexpr auto kSites = std::to_array<NamedSite>({
     {"mauritius", -20.5, 57.5},     {"goonhilly", 50.0, -5.2},
 });
 
-std::vector<Satellite> create_walker_constellation(std::size_t satellite_count) {
-  const auto plane_count = static_cast<std::size_t>(std::sqrt(satellite_count));
+std::vector<Satellite> create_walker_constellation(const FleetShape& fleet) {
+  const std::size_t satellite_count = fleet.demands.size();
+  const std::size_t plane_count = fleet.plane_count;
   std::vector<Satellite> satellites(satellite_count);
   for (std::size_t index = 0; index < satellite_count; ++index) {
     satellites[index].element_sets = {{.revolutions_per_day = kRevolutionsPerDay,
@@ -56,6 +62,39 @@ std::string format_station_name(std::size_t station_index) {
   return fmt::format("{}-{}", kSites[station_index % kSites.size()].name, station_index / kSites.size() + 1);
 }
 
+std::vector<FleetCrosslink> list_fleet_crosslinks(const FleetShape& fleet, TimeInterval period,
+                                                  bool joins_planes) {
+  const std::size_t satellite_count = fleet.demands.size();
+  std::set<std::pair<std::size_t, std::size_t>> pairs;
+  for (std::size_t index = 0; index < satellite_count; ++index) {
+    const std::size_t next_index = index + fleet.plane_count;
+    pairs.insert(std::minmax({index, next_index < satellite_count ? next_index : index % fleet.plane_count}));
+    if (joins_planes) pairs.insert(std::minmax({index, (index + 1) % satellite_count}));
+  }
+  const std::vector<Satellite> satellites = create_walker_constellation(fleet);
+  const Duration step = from_seconds(Ephemeris::kStepSeconds);
+  std::vector<FleetCrosslink> crosslinks;
+  for (const auto& [first_index, second_index] : pairs) {
+    if (first_index == second_index) continue;
+    const Ephemeris first(satellites[first_index], period);
+    const Ephemeris second(satellites[second_index], period);
+    bool was_visible = false;
+    for (WallTime time = period.start; time < period.end; time += step) {
+      const double seconds = to_seconds(time - period.start);
+      const double range_km =
+          boost::qvm::mag(first.interpolate_position(seconds) - second.interpolate_position(seconds));
+      const bool is_visible = range_km <= kMaximumCrosslinkRangeKm;
+      if (!std::exchange(was_visible, is_visible) && is_visible)
+        crosslinks.push_back({first_index, second_index, {time}});
+      if (!is_visible) continue;
+      crosslinks.back().interval.end = std::min(time + step, period.end);
+      crosslinks.back().delay =
+          std::max(crosslinks.back().delay, from_seconds(range_km / kLightSpeedKmPerSecond));
+    }
+  }
+  return crosslinks;
+}
+
 std::vector<Pass> plan_fleet_contacts(const FleetShape& fleet, TimeInterval period) {
   SchedulingProblem problem{.period = {period.start - kPeriodMargin, period.end + kPeriodMargin}};
   for (std::size_t index = 0; index < fleet.station_count; ++index) {
@@ -65,8 +104,8 @@ std::vector<Pass> plan_fleet_contacts(const FleetShape& fleet, TimeInterval peri
                                 .setup = kAntennaSetup,
                                 .minimum_contact = kMinimumContact});
   }
-  Visibility visibility = compute_visibility(create_walker_constellation(fleet.demands.size()),
-                                             problem.stations, {problem.period});
+  Visibility visibility =
+      compute_visibility(create_walker_constellation(fleet), problem.stations, {problem.period});
   problem.passes = list_bookable_passes(std::move(visibility.passes), problem.stations);
   for (const NodeDemand& demand : fleet.demands)
     problem.traffic.push_back(compute_traffic(demand, problem.period));

@@ -21,6 +21,8 @@ constexpr Workload kCheckpoints = {Direction::kPush, "checkpoints", 40e9, 3h};
 constexpr Duration kLongestTrueDuration = 31 * 24h;
 constexpr double kDailyShardBytes = 200e9;
 constexpr double kBackhaulMbpsPerAntenna = 2500;
+constexpr double kCrosslinkLossFraction = 0.001;
+constexpr std::size_t kDefaultRingSize = 12;
 constexpr double kOrbitalStorageBytes = 2e12;
 constexpr double kStationStorageBytes = 50e12;
 
@@ -46,6 +48,15 @@ void validate_options(const GeneratorOptions& options) {
   check_range("submission_fraction", options.submission_fraction, 0, 1);
   check_range("drift_fraction", options.drift_fraction, 0, 1);
   check_range("fault_count", options.fault_count, 0, 10000);
+  check_range("crosslink_mbps", options.crosslink_mbps, 1, 100'000);
+  check_range("plane_count", options.plane_count, 0, options.orbital_count);
+}
+
+std::size_t choose_plane_count(const GeneratorOptions& options) {
+  if (options.plane_count > 0) return options.plane_count;
+  const auto plane_count = static_cast<std::size_t>(std::sqrt(options.orbital_count));
+  if (options.crosslinks == CrosslinkTopology::kNone) return plane_count;
+  return std::clamp<std::size_t>(options.orbital_count / kDefaultRingSize, 1, plane_count);
 }
 
 Duration round_to_milliseconds(double seconds) {
@@ -68,9 +79,10 @@ class ScenarioGenerator {
     add_workload({Direction::kPull, "shards", options_.shard_bytes, shard_interval}, options_.pull_load);
     std::ranges::stable_sort(scenario_.transfers, {}, &ScenarioTransfer::time);
     const TimeInterval period{origin_, origin_ + to_true_duration(to_seconds(options_.duration))};
-    for (const Pass& pass :
-         plan_fleet_contacts({options_.station_count, options_.antennas_per_station, demands_}, period))
-      add_pass(scale_pass(pass));
+    const FleetShape fleet{options_.station_count, options_.antennas_per_station, demands_,
+                           choose_plane_count(options_)};
+    for (const Pass& pass : plan_fleet_contacts(fleet, period)) add_pass(scale_pass(pass));
+    if (options_.crosslinks != CrosslinkTopology::kNone) add_crosslinks(fleet, period);
     for (std::uint32_t index = 0; index < options_.fault_count; ++index) add_fault(index);
     return std::move(scenario_);
   }
@@ -155,6 +167,28 @@ class ScenarioGenerator {
       row.burst_packets = burst_packets;
     }
     append_rows(scenario_.contacts, std::move(rows), start, end);
+  }
+
+  // Draws no random number, so the same options give the same passes, traffic and faults without crosslinks.
+  void add_crosslinks(const FleetShape& fleet, TimeInterval period) {
+    for (const FleetCrosslink& link :
+         list_fleet_crosslinks(fleet, period, options_.crosslinks == CrosslinkTopology::kMesh)) {
+      ScenarioCrosslink row{static_cast<NodeId>(link.first_index + 1),
+                            static_cast<NodeId>(link.second_index + 1),
+                            scale_time(link.interval.start - origin_),
+                            scale_time(link.interval.end - origin_), scale_rate(options_.crosslink_mbps)};
+      if (row.start == row.end) continue;
+      scenario_.crosslink_plan.push_back(row);
+      row.loss_fraction = kCrosslinkLossFraction;
+      row.delay = round_to_milliseconds(to_seconds(link.delay));
+      scenario_.crosslinks.push_back(row);
+    }
+    if (!scenario_.crosslinks.empty()) return;
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        "with orbital_count={} and plane_count={}, no neighbours have a line of sight; a ring needs {} "
+        "orbital nodes in a plane",
+        options_.orbital_count, fleet.plane_count, kMinimumRingSize);
   }
 
   void add_workload(const Workload& workload, double load) {

@@ -5,6 +5,9 @@
 
 namespace obt {
 
+enum class CrosslinkTopology { kNone, kRing, kMesh };
+inline constexpr std::array<std::string_view, 3> kCrosslinkTopologyNames = {"none", "ring", "mesh"};
+
 // Sizes scale by bandwidth_scale / time_scale, so a file takes as many passes as it does at true scale.
 struct GeneratorOptions {
   std::uint64_t seed = 1;
@@ -22,6 +25,9 @@ struct GeneratorOptions {
   double submission_fraction = 0.75;  // Transfers are submitted in this first part of `duration`.
   double drift_fraction = 0.3;        // The probability that a pass differs from the plan.
   std::uint32_t fault_count = 0;      // The first fault kills a station in mid-pass.
+  CrosslinkTopology crosslinks = CrosslinkTopology::kNone;
+  double crosslink_mbps = 1000;   // At true scale.
+  std::uint32_t plane_count = 0;  // 0 selects a default.
 };
 
 // Deterministic. Throws kInvalidArgument for options that are out of range.

@@ -81,6 +81,10 @@ bool LabCluster::start_processes(const Scenario& scenario, Duration allowance,
   origin_.monotonic_time = std::chrono::steady_clock::now() + (origin_.wall_time - wall_time);
   write_output_file(config_.plan, format_plan_rows(to_plan_rows(
                                       create_plan_contacts(scenario.plan, origin_.wall_time), config_)));
+  if (config_.has_crosslinks()) {
+    write_output_file(config_.crosslink_plan,
+                      format_crosslinks(create_crosslink_plan(scenario, origin_.wall_time), config_));
+  }
   run_parallel_jobs(processes_.size(), [&](std::size_t index) { processes_[index].start_process(); });
   run_parallel_jobs(processes_.size(),
                     [&](std::size_t index) { wait_until_ready(config_.nodes[index], interrupts); });

@@ -9,7 +9,7 @@ namespace obt {
 namespace {
 
 // More threads than the traffic needs waste CPU time, because each wakes by itself.
-// Counts the contacts of `station`, or of all stations.
+// Counts the contacts of `station`, or all contacts and crosslinks.
 std::size_t choose_thread_count(const Scenario& scenario, NodeId station = kNoNode) {
   constexpr double kContactsPerThread = 16;
   constexpr double kMbpsPerThread = 1500;
@@ -20,6 +20,12 @@ std::size_t choose_thread_count(const Scenario& scenario, NodeId station = kNoNo
         1 / kContactsPerThread + (contact.downlink.to_mbps() + contact.uplink.to_mbps()) / kMbpsPerThread;
     load_changes[contact.start] += load;
     load_changes[contact.end] -= load;
+  }
+  for (const ScenarioCrosslink& row : scenario.crosslinks) {
+    if (station != kNoNode) break;
+    const double load = row.rate.to_mbps() / kMbpsPerThread;
+    load_changes[row.start] += load;
+    load_changes[row.end] -= load;
   }
   double load = 0;
   double peak_load = 1;

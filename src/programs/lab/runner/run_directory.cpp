@@ -8,8 +8,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLockFileName = ".obt-lab";
-constexpr std::array kEntryNames = {"archive",      "cluster.toml", "data",        "keys",        "logs",
-                                    "lost_inboxes", "plan.csv",     "report.html", "report.json", "run"};
+constexpr std::array kEntryNames = {
+    "archive",      "cluster.toml", "crosslink_plan.csv", "data",        "keys", "logs",
+    "lost_inboxes", "plan.csv",     "report.html",        "report.json", "run"};
 
 // Shell commands, in which $1 is the directory.
 std::string get_cleanup_commands(Retention retention) {

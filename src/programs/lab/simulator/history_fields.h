@@ -48,6 +48,8 @@ void visit_record_lists(SimulationCase& value, auto&& visit) {
   visit("plan", value.scenario.plan);
   visit("replacement_plan", value.scenario.replacement_plans);
   visit("contact", value.scenario.contacts);
+  visit("crosslink_plan", value.scenario.crosslink_plan);
+  visit("crosslink", value.scenario.crosslinks);
   visit(kTransferRecordType, value.scenario.transfers);
   visit("directory", value.directory_rows);
   visit("event", value.scenario.events);
@@ -114,6 +116,17 @@ void visit_fields(ScenarioContact& value, auto&& visit) {
   visit("uplink_limiter", value.uplink_limiter.kind);
   visit("uplink_limiter_depth", value.uplink_limiter.depth);
   visit("bit_error_rate", value.bit_error_rate);
+}
+
+void visit_fields(ScenarioCrosslink& value, auto&& visit) {
+  visit("node", NodeField{value.node});
+  visit("peer", NodeField{value.peer});
+  visit("start", value.start);
+  visit("end", value.end);
+  visit("mbps", value.rate);
+  visit("loss_fraction", value.loss_fraction);
+  visit("delay", value.delay);
+  visit("burst_packets", value.burst_packets);
 }
 
 void visit_fields(ScenarioTransfer& value, auto&& visit) {
