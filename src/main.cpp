@@ -14,6 +14,7 @@ void register_commands(Command root) {
   register_control_commands(root);
   register_file_commands(root);
   register_archive_commands(root);
+  register_outbox_commands(root);
   register_watch_command(root);
   register_advise_command(root);
   register_init_command(root);

@@ -13,6 +13,7 @@ void register_control_commands(Command root);
 void register_file_commands(Command root);
 void register_archive_copy_command(Command archive);
 void register_archive_commands(Command root);
+void register_outbox_commands(Command root);
 void register_watch_command(Command root);
 void register_advise_command(Command root);
 void register_init_command(Command root);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <isa-l/crc64.h>
 #include <linux/magic.h>
+#include <sys/inotify.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -24,6 +25,27 @@ std::uint32_t read_file_system_type(int descriptor) {
   fstatfs(descriptor, &status);
   return status.f_type;
 }
+
+bool is_on_local_file_system(int descriptor) {
+  constexpr std::uint32_t kZfsMagic = 0x2fc12fc1;
+  constexpr std::array<std::uint32_t, 7> kLocalTypes = {
+      EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,       BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
+      TMPFS_MAGIC,      OVERLAYFS_SUPER_MAGIC, kZfsMagic};
+  return std::ranges::count(kLocalTypes, read_file_system_type(descriptor)) > 0;
+}
+
+struct stat read_source_status(int descriptor) {
+  struct stat status {};
+  check_system_call(fstat(descriptor, &status), "examine a source file");
+  return status;
+}
+
+bool are_times_equal(const timespec& left, const timespec& right) {
+  return left.tv_sec == right.tv_sec && left.tv_nsec == right.tv_nsec;
+}
+
+// Closing an inotify instance takes 8 ms, so `put --each` must not do that for each file.
+thread_local std::optional<FileDescriptor> idle_inotify;
 
 class RereadingSource {
  public:
@@ -103,6 +125,62 @@ bool are_writes_timestamped(int descriptor) {
   const std::uint32_t type = read_file_system_type(descriptor);
   return (type == EXT4_SUPER_MAGIC || type == XFS_SUPER_MAGIC || type == BTRFS_SUPER_MAGIC) &&
          query_writer_state(descriptor) == WriterState::kNone;
+}
+
+FileVersion WriteDetector::watch_file(int descriptor) {
+  FileVersion version;
+  if (is_on_local_file_system(descriptor)) {
+    if (!inotify_ && idle_inotify) {
+      inotify_.emplace(*std::move(idle_inotify));
+      idle_inotify.reset();
+    }
+    if (const int result = inotify_ ? -1 : inotify_init1(IN_NONBLOCK | IN_CLOEXEC); result >= 0)
+      inotify_.emplace(result, "start inotify");
+    if (inotify_) {
+      version.watch_descriptor = inotify_add_watch(
+          inotify_->get(), fmt::format("/proc/self/fd/{}", descriptor).c_str(), IN_MODIFY | IN_CLOSE_WRITE);
+    }
+    if (version.is_watched()) event_masks_.try_emplace(version.watch_descriptor);
+  }
+  version.status = read_source_status(descriptor);
+  return version;
+}
+
+bool WriteDetector::has_changed(const FileVersion& version, int descriptor) {
+  const struct stat status = read_source_status(descriptor);
+  if (status.st_ino != version.status.st_ino || status.st_size != version.status.st_size ||
+      !are_times_equal(status.st_mtim, version.status.st_mtim) || (read_event_mask(version) & IN_MODIFY) != 0)
+    return true;
+  // A store to a mapping causes no IN_MODIFY.
+  return !are_times_equal(status.st_ctim, version.status.st_ctim) &&
+         (!version.is_watched() || status.st_nlink == 0 || has_had_writer(version, descriptor));
+}
+
+// The kernel queues IN_CLOSE_WRITE before it grants a lease again, so this order misses no writer.
+bool WriteDetector::has_had_writer(const FileVersion& version, int descriptor) {
+  return query_writer_state(descriptor) == WriterState::kOpen || read_event_mask(version) != 0;
+}
+
+void WriteDetector::remove_watches() {
+  if (!inotify_) return;
+  for (const auto& [watch_descriptor, mask] : event_masks_)
+    inotify_rm_watch(inotify_->get(), watch_descriptor);
+  for (inotify_event event{}; read(inotify_->get(), &event, sizeof event) > 0;) continue;
+  idle_inotify.emplace(*std::move(inotify_));
+  inotify_.reset();
+}
+
+std::uint32_t WriteDetector::read_event_mask(const FileVersion& version) {
+  constexpr int kOverflowWatchDescriptor = -1;  // Of IN_Q_OVERFLOW, which stands for any event.
+  if (!version.is_watched() || !inotify_) return 0;
+  // An event of a watched file has no name.
+  for (inotify_event event{}; read(inotify_->get(), &event, sizeof event) > 0;)
+    event_masks_[event.wd] |= event.mask;
+  return event_masks_.contains(kOverflowWatchDescriptor) ? IN_MODIFY : event_masks_[version.watch_descriptor];
+}
+
+FileDescriptor open_source_file(const Path& path) {
+  return {open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC), "open " + path.string()};
 }
 
 std::uint64_t compute_crc64(ByteView bytes, std::uint64_t previous_crc) {

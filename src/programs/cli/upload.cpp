@@ -12,17 +12,13 @@
 namespace obt {
 namespace {
 
-auto get_version(const struct stat& status) {
-  return std::tuple(status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
-}
-
 class FileReader {
  public:
   FileReader(FileDescriptor file, const std::string& name)
-      : file_(std::move(file)), name_(name), operation_("read " + name), initial_status_(get_status()) {
+      : file_(std::move(file)), name_(name), operation_("read " + name) {
     // Files in /proc report size 0 whatever their content, so they are read like pipes.
-    const off_t size = initial_status_.st_size - lseek(file_.get(), 0, SEEK_CUR);
-    if (S_ISREG(initial_status_.st_mode) && size > 0) remaining_bytes_ = size;
+    const off_t size = version_.status.st_size - lseek(file_.get(), 0, SEEK_CUR);
+    if (S_ISREG(version_.status.st_mode) && size > 0) remaining_bytes_ = size;
   }
 
   std::optional<std::uint64_t> get_remaining_bytes() const { return remaining_bytes_; }
@@ -38,6 +34,7 @@ class FileReader {
     const std::size_t size = check_system_call(read(file_.get(), buffer.data(), requested_size), operation_);
     if (remaining_bytes_) *remaining_bytes_ -= size;
     if ((size == 0 || remaining_bytes_ == 0) && has_changed()) throw_source_changed(name_);
+    if (remaining_bytes_ == 0) detector_.remove_watches();
     return size;
   }
 
@@ -54,21 +51,16 @@ class FileReader {
   }
 
  private:
-  struct stat get_status() const {
-    struct stat status {};
-    check_system_call(fstat(file_.get(), &status), operation_);
-    return status;
-  }
-
-  bool has_changed() const {
+  bool has_changed() {
     return remaining_bytes_ > 0 ||
-           (S_ISREG(initial_status_.st_mode) && get_version(get_status()) != get_version(initial_status_));
+           (S_ISREG(version_.status.st_mode) && detector_.has_changed(version_, file_.get()));
   }
 
   FileDescriptor file_;
   std::string name_;
   std::string operation_;
-  struct stat initial_status_;
+  WriteDetector detector_;
+  FileVersion version_ = detector_.watch_file(file_.get());
   std::optional<std::uint64_t> remaining_bytes_;
   bool is_first_read_ = true;
 };
@@ -83,11 +75,8 @@ class DirectoryReader {
         needs_second_read_(file_system_.has_snapshot_without_content()) {
     for (const TarEntry& entry : packer_.get_entries()) {
       if (entry.is_directory || file_system_.has_snapshot(path / entry.path)) continue;
-      auto& [file_path, status] = initial_statuses_.emplace_back();
-      file_path = path / entry.path;
-      const std::string operation = "open " + file_path;
-      const FileDescriptor file(open(file_path.c_str(), O_RDONLY | O_NONBLOCK), operation);
-      check_system_call(fstat(file.get(), &status), operation);
+      const FileDescriptor file = open_source_file(path / entry.path);
+      versions_.emplace_back(path / entry.path, detector_.watch_file(file.get()));
       needs_second_read_ = needs_second_read_ || !are_writes_timestamped(file.get());
     }
   }
@@ -101,11 +90,10 @@ class DirectoryReader {
     remaining_bytes_ -= size;
     if (size == 0 || remaining_bytes_ > 0) return size;
     // The packer compares modification times, which a writer can set back.
-    for (const auto& [path, initial_status] : initial_statuses_) {
-      struct stat status {};
-      if (stat(path.c_str(), &status) != 0 || get_version(status) != get_version(initial_status))
-        throw_source_changed(path);
+    for (const auto& [path, version] : versions_) {
+      if (detector_.has_changed(version, open_source_file(path).get())) throw_source_changed(path);
     }
+    detector_.remove_watches();
     return size;
   }
 
@@ -114,7 +102,8 @@ class DirectoryReader {
   TarPacker packer_;
   ByteSource source_ = packer_.create_source();
   std::uint64_t remaining_bytes_;
-  std::vector<std::pair<std::string, struct stat>> initial_statuses_;  // By path.
+  WriteDetector detector_;
+  std::vector<std::pair<std::string, FileVersion>> versions_;  // By path.
   bool needs_second_read_;
 };
 

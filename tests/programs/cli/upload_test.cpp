@@ -1,7 +1,6 @@
 #include "programs/cli/upload.h"
 
 #include <fcntl.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
@@ -142,16 +141,16 @@ class HardLinkUploadTest : public testing::TestWithParam<bool> {
   Bytes bytes_;
 };
 
-// Expected to fail: the new ctime could also come from a write with a restored mtime.
-TEST_P(HardLinkUploadTest, KnownIssueFailsIfAnotherLinkIsDeleted) {
+TEST_P(HardLinkUploadTest, SucceedsIfAnotherLinkIsDeleted) {
   std::filesystem::remove(link_path_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(read_upload(*upload_.size_bytes)), "changed while it was read");
+  read_upload(*upload_.size_bytes);
+  EXPECT_EQ(std::ranges::count(bytes_, 1), kFileBytes);
 }
 
-// Expected to fail: the new ctime could also come from a write with a restored mtime.
-TEST_P(HardLinkUploadTest, KnownIssueFailsIfAnotherLinkIsCreated) {
+TEST_P(HardLinkUploadTest, SucceedsIfAnotherLinkIsCreated) {
   std::filesystem::create_hard_link(path_, directory_.get_path() / "new-link");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(read_upload(*upload_.size_bytes)), "changed while it was read");
+  read_upload(*upload_.size_bytes);
+  EXPECT_EQ(std::ranges::count(bytes_, 1), kFileBytes);
 }
 
 TEST_P(HardLinkUploadTest, FailsIfTheContentChangesAndTheModificationTimeIsRestored) {
@@ -161,6 +160,18 @@ TEST_P(HardLinkUploadTest, FailsIfTheContentChangesAndTheModificationTimeIsResto
   std::filesystem::remove(link_path_);
   EXPECT_THROW(read_upload(*upload_.size_bytes), Error);
   EXPECT_LT(bytes_.size(), *upload_.size_bytes);
+}
+
+TEST_P(HardLinkUploadTest, FailsIfANewMappingIsWrittenAndTheModificationTimeIsRestored) {
+  const auto modification_time = std::filesystem::last_write_time(path_);
+  {
+    const FileDescriptor file(open(link_path_.c_str(), O_RDWR), "open the file");
+    void* mapping = mmap(nullptr, kFileBytes, PROT_WRITE, MAP_SHARED, file.get(), 0);
+    std::memset(mapping, 2, kFileBytes);
+    munmap(mapping, kFileBytes);
+  }
+  std::filesystem::last_write_time(path_, modification_time);
+  EXPECT_THROW(read_upload(*upload_.size_bytes), Error);
 }
 
 TEST_P(HardLinkUploadTest, FailsIfEveryLinkIsDeleted) {

@@ -1,7 +1,10 @@
 // obt watch.
+#include <csignal>
 #include <thread>
 
+#include "base/platform/posix_file_system.h"
 #include "programs/cli/commands.h"
+#include "programs/cli/outbox/drainer.h"
 #include "programs/cli/watch/watcher.h"
 
 namespace obt {
@@ -21,6 +24,9 @@ struct WatchOptions {
   bool is_recursive = false;
   Path state_path;
   bool should_exit_when_idle = false;
+  bool is_outbox = false;
+  bool runs_until_eof = false;
+  std::string timeout;
 };
 
 CompletionRule select_completion_rule(const WatchOptions& options) {
@@ -101,7 +107,18 @@ WatchState open_state(const WatchOptions& options) {
 }
 
 ExitStatus run_watch(ClientSession& session, const WatchOptions& options) {
+  std::signal(SIGPIPE, SIG_IGN);
   validate_stream_name(options.common.stream);
+  if (options.is_outbox) {
+    PosixFileSystem file_system;
+    Outbox outbox(file_system, options.directory, Outbox::Mode::kCreateIfMissing);
+    Drainer drainer(session, options.common, outbox);
+    const Duration timeout =
+        options.timeout.empty() ? 0s : parse_option("--timeout", options.timeout, parse_duration);
+    if (!options.should_exit_when_idle)
+      drainer.drain_until([&] { return options.runs_until_eof && is_standard_input_closed(); });
+    return drainer.finish_draining(timeout);
+  }
   // A usage error must not wait for the directory.
   const CheckpointScan scan{options.directory, select_completion_rule(options),
                             options.is_recursive || !options.framework.empty()};
@@ -148,6 +165,10 @@ void register_watch_command(Command root) {
                   "Records what was pushed or skipped (default: DIRECTORY/.obt-watch-STREAM)")
       .set_value_name("FILE");
   command.add_flag("--once", &options.should_exit_when_idle, "Push what is finished now, then exit");
+  command.add_flag("--outbox", &options.is_outbox, "The directory is an outbox of `obt commit`");
+  command.add_flag("--until-eof", &options.runs_until_eof, "Run until standard input ends, then as --once");
+  command.add_option("--timeout", &options.timeout, "Before the exit, retry a failed push for this long")
+      .set_value_name("DURATION");
   command.set_footer(
       "Pushes in the order of completion. A checkpoint that is refused or unreadable is retried, and\n"
       "later ones wait for it. One that is older than the last push goes to the stream STREAM.late.\n"

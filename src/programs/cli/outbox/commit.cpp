@@ -1,0 +1,181 @@
+#include "programs/cli/outbox/commit.h"
+
+#include <regex>
+
+#include "base/platform/system_random.h"
+#include "format/content/tar_packer.h"
+#include "format/manifest/manifest.h"
+#include "format/manifest/push_names.h"
+#include "programs/cli/source_version.h"
+
+namespace obt {
+namespace {
+
+// The entries of the source, starting with its root, whose path is empty.
+std::vector<TarEntry> list_source(FileSystem& file_system, const CommitRequest& request) {
+  const Path& path = request.source_path;
+  const std::optional<FileStatus> status = file_system.get_status(path);
+  if (!status) throw Error(ErrorCode::kNotFound, "{} does not exist", path.string());
+  if (status->is_special)
+    throw Error(ErrorCode::kInvalidArgument, "{} is neither a regular file nor a directory", path.string());
+  if (!status->is_directory) {
+    if (!request.member_names.empty())
+      throw Error(ErrorCode::kInvalidArgument, "{} is no directory, so it has no members", path.string());
+    return {{"", false, status->size_bytes, status->modification_stamp, status->is_executable}};
+  }
+  std::vector<TarEntry> entries =
+      TarPacker(file_system, path, CacheMode::kBuffered, request.member_names).get_entries();
+  entries.insert(entries.begin(), {.is_directory = true});
+  return entries;
+}
+
+Path append_relative_path(const Path& root, const std::string& relative_path) {
+  return relative_path.empty() ? root : root / relative_path;
+}
+
+bool is_within_directory(const Path& path, const Path& directory) {
+  return (weakly_canonical(absolute(path)) / "")
+      .native()
+      .starts_with((weakly_canonical(absolute(directory)) / "").native());
+}
+
+void normalize_request(CommitRequest& request) {
+  // Unlike lexically_normal(), this resolves ".." after a symbolic link correctly.
+  Path path = absolute(request.source_path);
+  while (path.has_relative_path() && (!path.has_filename() || path.filename() == "."))
+    path = path.parent_path();
+  request.source_path = path.filename() == ".." ? weakly_canonical(path) : path;
+  if (request.name.empty()) request.name = request.source_path.filename();
+  validate_file_name(request.name);
+  validate_key_component(request.name);
+  std::vector<std::string>& members = request.member_names;
+  for (std::string& member : members) {
+    if (member.ends_with('/')) member.pop_back();
+    if (member.empty() || member == "." || member == ".." || member.find('/') != member.npos)
+      throw Error(ErrorCode::kInvalidArgument, "member \"{}\" is not the name of a child", member);
+  }
+  std::ranges::sort(members);
+  members.erase(std::ranges::unique(members).begin(), members.end());
+  if (request.idempotency_key.empty())
+    request.idempotency_key =
+        "outbox-" + format_hex(SystemRandom().draw_value<std::array<std::uint8_t, 16>>());
+}
+
+// Gives the outbox its own names for the source's files, and detects later writes through the source's.
+class Capture {
+ public:
+  Capture(FileSystem& file_system, Path source_root, Path data_root)
+      : file_system_(file_system), source_root_(std::move(source_root)), data_root_(std::move(data_root)) {}
+
+  void add_entry(const TarEntry& entry, bool should_copy) {
+    const Path source_path = append_relative_path(source_root_, entry.path);
+    const Path data_path = append_relative_path(data_root_, entry.path);
+    if (entry.is_directory) {
+      file_system_.create_directory(data_path);
+    } else if (should_copy || !try_link_file(source_path, data_path)) {
+      copy_file(source_path, data_path, entry.is_executable);
+    }
+  }
+
+  void verify_links() {
+    for (const auto& [source_path, data_path, version] : links_) {
+      const FileDescriptor file = open_source_file(data_path);
+      if (detector_.has_changed(version, file.get()) ||
+          (!are_writes_timestamped(file.get()) && detector_.has_had_writer(version, file.get())))
+        throw Error(ErrorCode::kInvalidArgument,
+                    "{} was written during the commit; if the job overwrites it, commit it with --copy",
+                    source_path.string());
+    }
+  }
+
+ private:
+  struct Link {
+    Path source_path;
+    Path data_path;
+    FileVersion version;
+  };
+
+  bool try_link_file(const Path& source_path, const Path& data_path) {
+    const FileDescriptor file = open_source_file(source_path);
+    const FileVersion version = detector_.watch_file(file.get());
+    if (!version.is_watched() || detector_.has_had_writer(version, file.get())) return false;
+    try {
+      if (!file_system_.create_hard_link(is_symlink(source_path) ? canonical(source_path) : source_path,
+                                         data_path))
+        return false;
+    } catch (const Error& error) {
+      // Linux refuses a link to another user's file, and some file systems have no links.
+      if (error.get_code() == ErrorCode::kIo) return false;
+      throw;
+    }
+    links_.push_back({source_path, data_path, version});
+    return true;
+  }
+
+  void copy_file(const Path& source_path, const Path& data_path, bool is_executable) {
+    const Upload upload = open_upload(source_path);
+    const auto file = file_system_.open_file(
+        data_path, is_executable ? OpenMode::kCreateExecutable : OpenMode::kCreateExclusive,
+        CacheMode::kBuffered);
+    const Buffer buffer = Buffer::allocate(kMebibyte);
+    std::uint64_t offset = 0;
+    while (const std::size_t size = upload.source(buffer.get_view())) {
+      file->write_at(offset, buffer.get_view().first(size));
+      offset += size;
+    }
+  }
+
+  FileSystem& file_system_;
+  Path source_root_;
+  Path data_root_;
+  WriteDetector detector_;
+  std::vector<Link> links_;
+};
+
+}  // namespace
+
+std::optional<OutboxEntry> try_commit(Outbox& outbox, CommitRequest request) {
+  normalize_request(request);
+  FileSystem& file_system = outbox.get_file_system();
+  const std::vector<TarEntry> source_entries = list_source(file_system, request);
+  OutboxRecord record{request.name, request.source_path, request.idempotency_key};
+  for (const TarEntry& entry : source_entries) record.size_bytes += entry.size_bytes;
+  std::optional<Outbox::Reservation> reservation = outbox.reserve_entry(
+      record, request.limit_bytes.value_or(file_system.get_available_bytes(outbox.get_directory())),
+      request.keep_latest);
+  if (!reservation) return std::nullopt;
+  const bool should_copy =
+      request.capture_mode == CaptureMode::kAutomatic
+          ? reservation->is_source_known || !has_step_number(request.source_path.filename().native())
+          : request.capture_mode == CaptureMode::kCopy;
+  try {
+    Capture capture(file_system, request.source_path, outbox.get_data_path(reservation->entry.index));
+    for (const TarEntry& entry : source_entries) capture.add_entry(entry, should_copy);
+    if (list_source(file_system, request) != source_entries) throw_source_changed(request.source_path);
+    request.handle_capture(reservation->entry);
+    outbox.seal_entry(*reservation, [&] { capture.verify_links(); });
+  } catch (const std::exception&) {
+    try {
+      outbox.cancel_reservation(*reservation);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a drainer removes the interrupted entry.
+    }
+    throw;
+  }
+  return reservation->entry;
+}
+
+void check_outbox_location(const Path& outbox_directory, const CommitRequest& request) {
+  const std::vector<std::string>& members = request.member_names;
+  for (const std::string& member : members.empty() ? std::vector<std::string>{""} : members) {
+    const Path root = append_relative_path(request.source_path, member);
+    if (is_within_directory(outbox_directory, root))
+      throw Error(ErrorCode::kInvalidArgument, "{} contains the outbox", root.string());
+  }
+}
+
+bool has_step_number(std::string_view name) {
+  static const std::regex suffix(R"((-v\d+)?(\.[A-Za-z][A-Za-z0-9]{0,15})*$)");
+  return std::regex_replace(std::string(name), suffix, "").find_first_of("0123456789") != std::string::npos;
+}
+
+}  // namespace obt

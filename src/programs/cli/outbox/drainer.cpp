@@ -1,0 +1,140 @@
+#include "programs/cli/outbox/drainer.h"
+
+#include <poll.h>
+
+#include <thread>
+
+#include "programs/cli/text_format.h"
+
+namespace obt {
+namespace {
+
+constexpr Duration kOutboxPollInterval = 50ms;
+
+std::optional<OutboxEntry> find_first_entry(const Outbox& outbox) try {
+  std::vector<OutboxEntry> entries = outbox.list_entries();
+  return entries.empty() ? std::nullopt : std::optional(std::move(entries.front()));
+} catch (const Error&) {
+  return std::nullopt;  // The next attempt to drain it reports the error.
+}
+
+}  // namespace
+
+Drainer::Drainer(ClientSession& session, const SubmissionOptions& options, Outbox& outbox)
+    : session_(session), options_(options), outbox_(outbox) {
+  if (const std::string stream = outbox.bind_stream(options.stream); stream != options.stream) {
+    throw UsageError(
+        fmt::format("--stream: this outbox belongs to the stream {}; use another outbox, or delete {}",
+                    stream, (outbox.get_directory() / "stream").string()));
+  }
+}
+
+void Drainer::drain_until(const std::function<bool()>& should_stop) {
+  while (!should_stop()) {
+    if (!is_retry_due() || drain_entry() != Outbox::DrainResult::kRemoved)
+      std::this_thread::sleep_for(failure_ ? 5 * kOutboxPollInterval : kOutboxPollInterval);
+  }
+}
+
+ExitStatus Drainer::finish_draining(Duration timeout) {
+  const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    const std::optional<Outbox::DrainResult> result = drain_entry();
+    if (result == Outbox::DrainResult::kEmpty) return ExitStatus::kSuccess;
+    if (result == Outbox::DrainResult::kLocked) std::this_thread::sleep_for(kOutboxPollInterval);
+    if (result) continue;
+    if (!outbox_.supersede_entries(options_.keep_latest).empty()) continue;
+    if (failure_->status == ExitStatus::kAbandonedOrFailed || std::chrono::steady_clock::now() >= deadline)
+      return failure_->status;
+    std::this_thread::sleep_until(std::min(deadline, failure_->retry_time));
+  }
+}
+
+std::optional<Outbox::DrainResult> Drainer::drain_entry() {
+  const MonotonicTime start_time = std::chrono::steady_clock::now();
+  try {
+    // A launcher may delete the job's directory, and the outbox with it.
+    outbox_.create_if_missing();
+    // Otherwise the node applies keep_latest, and only to pushes that have not started.
+    if (failure_ && options_.keep_latest > 0) outbox_.supersede_entries(options_.keep_latest);
+    const Outbox::DrainResult result = outbox_.drain_first_entry(std::bind_front(&Drainer::push_entry, this));
+    failure_.reset();
+    return result;
+  } catch (const std::runtime_error& error) {
+    record_failure(error, start_time);
+    return std::nullopt;
+  }
+}
+
+void Drainer::push_entry(const OutboxEntry& entry, const Upload* upload) {
+  if (upload == nullptr)
+    return fmt::print(stderr, "obt: {} is not pushed: {}\n", describe_entry(entry),
+                      explain_entry_state(entry));
+  Submission submission = options_.create_submission();
+  submission.idempotency_key = entry.record.idempotency_key;
+  Json transfer = push_upload(session_.client, *upload, submission);
+  transfer["outbox_index"] = entry.index;
+  if (transfer["state"] == "refused")
+    throw Error(ErrorCode::kStorageExhausted, "refused: {}", transfer["reason"].get<std::string>());
+  print_progress(session_.use_json, transfer,
+                 format_table({{transfer["id"], transfer["name"], transfer["state"], transfer["reason"]}}));
+}
+
+void Drainer::record_failure(const std::runtime_error& error, MonotonicTime start_time) {
+  constexpr Duration kMaximumDelay = 30s;
+  // A damaged entry is read and sent whole in each attempt.
+  constexpr int kDelayToAttemptTimeRatio = 20;
+  const auto* known_error = dynamic_cast<const Error*>(&error);
+  const ErrorCode code = known_error != nullptr ? known_error->get_code() : ErrorCode::kIo;
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  const std::optional<OutboxEntry> entry = find_first_entry(outbox_);
+  Failure failure{.status = code == ErrorCode::kStorageExhausted ? ExitStatus::kRefused : ExitStatus::kError,
+                  .message = error.what(),
+                  .index = entry ? entry->index : 0,
+                  .retry_delay = 1s};
+  if (failure_ && failure_->index == failure.index && code != ErrorCode::kUnavailable)
+    failure.retry_delay = std::min(2 * failure_->retry_delay, kMaximumDelay);
+  failure.retry_time = now + failure.retry_delay;
+  if (entry) failure.message = fmt::format("{} is blocked: {}", describe_entry(*entry), failure.message);
+  if (dynamic_cast<const DamagedEntryError*>(&error) != nullptr) {
+    failure.status = ExitStatus::kAbandonedOrFailed;
+    failure.message += fmt::format(". Later entries wait for its repair, or for `obt outbox discard {} {}`",
+                                   outbox_.get_directory().string(), failure.index);
+    failure.retry_time += kDelayToAttemptTimeRatio * (now - start_time);
+  }
+  if (!failure_ || failure_->message != failure.message) fmt::print(stderr, "obt: {}\n", failure.message);
+  failure_ = std::move(failure);
+}
+
+// The delay ends early if the entry has been discarded or superseded.
+bool Drainer::is_retry_due() const {
+  if (!failure_ || std::chrono::steady_clock::now() >= failure_->retry_time) return true;
+  const std::optional<OutboxEntry> entry = find_first_entry(outbox_);
+  return entry && (entry->index != failure_->index || entry->state == OutboxState::kSuperseded);
+}
+
+std::string describe_entry(const OutboxEntry& entry) {
+  if (entry.record.name.empty()) return fmt::format("entry {}", entry.index);
+  return fmt::format("entry {} ({})", entry.index, entry.record.name);
+}
+
+std::string explain_entry_state(const OutboxEntry& entry) {
+  if (entry.state == OutboxState::kSuperseded)
+    return "it was superseded by newer entries, under --keep-latest";
+  if (entry.state == OutboxState::kInterrupted) return "its commit was interrupted";
+  return entry.record.failure;
+}
+
+void print_progress(bool use_json, const Json& document, std::string_view text) try {
+  print_result(use_json, document, text);
+} catch (const Error&) {
+  std::clearerr(stdout);
+}
+
+bool is_standard_input_closed() {
+  pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
+  std::array<char, 4096> ignored_bytes{};
+  return poll(&input, 1, 0) > 0 && read(STDIN_FILENO, ignored_bytes.data(), ignored_bytes.size()) <= 0;
+}
+
+}  // namespace obt

@@ -1,0 +1,109 @@
+// A durable queue of checkpoints in a directory, for any number of committing and draining processes.
+//
+//   entries/INDEX/intent    The record without its checksum. Not synced.
+//   entries/INDEX/data      Hard links to the checkpoint's files, or copies.
+//   entries/INDEX/record    Written once `data` is durable: the commit point.
+//   entries/INDEX.removed   An entry that is being deleted. The highest stays, so no index is used twice.
+//   lock                    Byte 0 locks the list of entries, and byte INDEX that entry.
+//   sources, stream         Digests of recently committed paths; the stream of the first drainer.
+#pragma once
+
+#include "base/core/fields.h"
+#include "base/platform/file_descriptor.h"
+#include "programs/cli/upload.h"
+
+namespace obt {
+
+struct OutboxRecord {
+  std::string name;  // In the archive.
+  std::string source_path;
+  std::string idempotency_key;
+  std::uint64_t size_bytes = 0;  // Of the upload: the file, or the directory's tar archive.
+  std::uint64_t crc64 = 0;       // Of the same bytes.
+  bool is_superseded = false;
+  std::string failure;  // Of the last attempt to push it.
+  OBT_FIELDS(name, source_path, idempotency_key, size_bytes, crc64, is_superseded, failure)
+};
+
+enum class OutboxState { kCommitting, kCommitted, kBlocked, kSuperseded, kInterrupted };
+
+struct OutboxEntry {
+  std::uint64_t index = 0;
+  OutboxState state = OutboxState::kCommitting;
+  OutboxRecord record;  // If it is unreadable, only `failure` is set.
+};
+
+// An entry's data or record differs from what was committed.
+struct DamagedEntryError : Error {
+  using Error::Error;
+};
+
+// Thread-safe.
+class Outbox {
+ public:
+  enum class Mode { kOpenExisting, kCreateIfMissing };
+  enum class DrainResult { kEmpty, kLocked, kRemoved };
+  // Returns once the node has accepted the upload, or throws. The upload is null for an entry that is
+  // superseded or interrupted, which must be reported instead.
+  using EntryHandler = std::function<void(const OutboxEntry&, const Upload*)>;
+
+  // An entry that this process is committing. It becomes kInterrupted if the process ends.
+  struct Reservation {
+    OutboxEntry entry;
+    FileDescriptor lock;
+    bool is_source_known = false;  // A recent entry had the same source_path.
+  };
+
+  Outbox(FileSystem& file_system, Path directory, Mode mode);
+
+  void create_if_missing();
+
+  FileSystem& get_file_system() const { return file_system_; }
+  const Path& get_directory() const { return directory_; }
+  Path get_data_path(std::uint64_t index) const { return get_entry_path(index) / "data"; }
+  std::vector<OutboxEntry> list_entries() const;  // Sorted by index.
+
+  // Returns nullopt if the entry would exceed limit_bytes together with the others, of which only the newest
+  // keep_latest - 1 count if keep_latest is not 0. It syncs nothing, because the job waits for it.
+  std::optional<Reservation> reserve_entry(const OutboxRecord& record, std::uint64_t limit_bytes,
+                                           std::uint32_t keep_latest);
+  // Syncs the entry's data, computes its checksum, calls verify_data(), and then commits it durably.
+  void seal_entry(Reservation& reservation, const std::function<void()>& verify_data);
+  void cancel_reservation(const Reservation& reservation) { remove_entry(reservation.entry.index); }
+
+  // Passes the lowest entry to handle_entry(), and removes it unless that throws.
+  DrainResult drain_first_entry(const EntryHandler& handle_entry);
+  // Frees the data of all but the newest keep_latest committed entries, except one that is being pushed.
+  std::vector<OutboxEntry> supersede_entries(std::uint32_t keep_latest);
+  OutboxEntry discard_entry(std::uint64_t index);
+  // Returns the stream of the first call, so that drainers cannot split the entries between streams.
+  std::string bind_stream(const std::string& stream);
+
+ private:
+  struct Listing {
+    std::vector<std::uint64_t> indexes;  // Both are sorted.
+    std::vector<std::uint64_t> removed_indexes;
+  };
+
+  Path get_entry_path(std::uint64_t index) const;
+  Path get_removed_path(std::uint64_t index) const;
+  FileDescriptor lock_list() const;
+  std::optional<FileDescriptor> try_lock_entry(std::uint64_t index) const;
+  Listing read_listing() const;  // Requires lock_list().
+  Listing lock_and_read_listing() const;
+  // nullopt if it has been removed. has_other_owner says whether another process has its lock.
+  std::optional<OutboxEntry> read_entry(std::uint64_t index, bool has_other_owner) const;
+  std::vector<OutboxEntry> read_entries(const Listing& listing) const;
+  void write_record(const OutboxEntry& entry);
+  bool remember_source(const std::string& source_path);
+  Upload open_data(std::uint64_t index) const;
+  Upload open_verified_data(const OutboxEntry& entry) const;
+  void remove_entry(std::uint64_t index);  // Requires its lock.
+  void delete_removed_entries();
+
+  FileSystem& file_system_;
+  Path directory_;
+  Path entries_directory_ = directory_ / "entries";
+};
+
+}  // namespace obt
