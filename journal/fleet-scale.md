@@ -179,3 +179,17 @@ lowered the figure and saved nothing.
 | Dormancy and small replay windows | 0.05%, 18.0 MiB | 0.02%, 18.3 MiB | 0.14%, 21.7 MiB |
 | And libcurl on first use | 0.05%, 13.8 MiB | 0.02%, 14.1 MiB | 0.18%, 17.5 MiB |
 | The same on an idle machine | 0.03%, 13.7 MiB | 0.01%, 14.2 MiB | 0.10%, 17.6 MiB |
+
+### A set of all ids for each satellite
+
+Each `InboxLossDetector` later got its own set of the other nodes' ids, to filter the catalog on a worker thread. No test had more than a few nodes, so the square showed only when a gateway
+was started alone with 128 stations, 8 gateways and N satellites in its cluster file. The detectors now share the set that `PullLogLocator` already had. Looking the ids up in
+the cluster itself would race with a reload. Three alternating runs each, 15 s after the start, on 4 busy cores:
+
+| N | Before, MiB | After, MiB | Start before, s | Start after, s |
+|---|---|---|---|---|
+| 48 | 31 | 30 | 0.1 to 0.2 | 0.0 to 0.2 |
+| 1,024 | 96 | 42 | 0.4 | 0.2 to 0.3 |
+| 10,000 | 4,786 to 4,787 | 147 | 10.7 to 11.8 | 0.9 to 1.6 |
+
+What remains is 12 KiB for each satellite. `test_memory_of_a_gateway_is_linear_in_the_node_count` starts a gateway with 3,000.

@@ -7,6 +7,7 @@ import signal
 from pathlib import Path
 
 import pytest
+from archive_cluster import ArchiveCluster
 from command_support import (
     FUTURE_CONTACT,
     get_token_header,
@@ -132,3 +133,24 @@ def test_station_prefaults_its_heap_before_a_fast_pass(start_cluster):
     )
     status = Path(f"/proc/{cluster.get_process_id('gs-01')}/status")
     wait_until(lambda: int(re.search(r"VmHWM:\s*(\d+) kB", status.read_text())[1]) > 64 * 1024)
+
+
+def test_memory_of_a_gateway_is_linear_in_the_node_count(tmp_path):
+    """With a set of all ids for each node, 3,000 nodes took over 400 MiB."""
+    cluster = ArchiveCluster(tmp_path, None)
+    # `keygen` would write every public key once for each node.
+    public_keys = tmp_path / "keys/archive-1/public_keys"
+    public_key = public_keys.read_text().split()[-1]
+    with cluster.cluster_file.open("a") as cluster_file, public_keys.open("a") as key_file:
+        for node_id in range(1000, 4000):
+            cluster_file.write(
+                f'[[nodes]]\nname = "sat-{node_id}"\nid = {node_id}\nrole = "orbital"\n'
+                f'listen = "127.0.0.2:{node_id}"\napi = "127.0.0.3:{node_id}"\n'
+            )
+            key_file.write(f"{node_id} active {public_key}\n")
+    try:
+        cluster.start_nodes("archive-1")
+        status = Path(f"/proc/{cluster.processes['archive-1'].pid}/status").read_text()
+    finally:
+        cluster.kill_nodes(*cluster.processes)
+    assert int(re.search(r"RssAnon:\s*(\d+) kB", status)[1]) < 200 * 1024

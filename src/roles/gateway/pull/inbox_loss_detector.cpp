@@ -165,7 +165,9 @@ void InboxLossDetector::read_catalog_batch(OutcomeBatch& batch) const {
                                                      .before = batch.position.catalog_end_id,
                                                      .limit = kCatalogBatchSize});
     for (const TransferStatus& status : page.statuses) {
-      if (!other_node_ids_.contains(status.orbital_node)) batch.add_status(status);
+      // Another configured node may have had node_name_, and still has its pulls from that time.
+      if (status.orbital_node == orbital_node_ || !locator_.is_configured(status.orbital_node))
+        batch.add_status(status);
     }
     batch.position.is_at_end = !page.is_truncated;
     if (page.is_truncated) batch.position.catalog_end_id = page.statuses.front().id;

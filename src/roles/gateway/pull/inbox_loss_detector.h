@@ -12,29 +12,26 @@
 #include <deque>
 
 #include "archive/status/catalog.h"
-#include "base/config/removed_node.h"
 #include "custody/messaging/message_router.h"
 #include "custody/store/node_records.h"
 #include "roles/common/pull/messages.h"
 #include "roles/gateway/pull/pull_log.h"
+#include "roles/gateway/pull/pull_log_locator.h"
 
 namespace obt {
 
 class InboxLossDetector {
  public:
   InboxLossDetector(EventLoop& loop, MessageRouter& router, const Catalog& catalog, const RecordLog& log,
-                    CustodyStore& local_store, NodeId orbital_node, const ClusterConfig& cluster)
+                    CustodyStore& local_store, const PullLogLocator& locator, const NodeConfig& orbital_node)
       : loop_(loop),
         router_(router),
         catalog_(catalog),
         log_(log),
         local_store_(local_store),
-        orbital_node_(orbital_node),
-        node_name_(cluster.get_node(orbital_node).name) {
-    for (const NodeConfig& node : cluster.nodes) {
-      if (node.id != orbital_node && !is_removed_node(node)) other_node_ids_.insert(node.id);
-    }
-  }
+        locator_(locator),
+        orbital_node_(orbital_node.id),
+        node_name_(orbital_node.name) {}
 
   // Each one gets a search: the node's process, and whether its history is known.
   using SearchKey = std::pair<BootId, bool>;
@@ -84,9 +81,9 @@ class InboxLossDetector {
   const Catalog& catalog_;
   const RecordLog& log_;
   CustodyStore& local_store_;
+  const PullLogLocator& locator_;
   NodeId orbital_node_;
   std::string node_name_;
-  std::set<NodeId> other_node_ids_;  // One of them may have had node_name_, and still has those pulls.
   SearchKey key_{};
   const std::string markers_key_ = fmt::format("inbox_searches/{}", orbital_node_);
   const std::string record_name_ = fmt::format("inbox_checked_index/{}", orbital_node_);

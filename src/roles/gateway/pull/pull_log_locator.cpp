@@ -43,7 +43,7 @@ std::string PullLogLocator::locate_log(const NodeConfig& node, const std::string
     if (find_node(key) == node.id) return key;
   }
   if (position.next_index > 0 && current_node == kNoNode) return current_key;  // Its reader finds the loss.
-  return configured_ids_.contains(named_node) ? fmt::format("{}+{}", named_key, node.id) : named_key;
+  return is_configured(named_node) ? fmt::format("{}+{}", named_key, node.id) : named_key;
 }
 
 NodeId PullLogLocator::find_node(const std::string& key, std::uint64_t known_count) {

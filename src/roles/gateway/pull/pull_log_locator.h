@@ -17,6 +17,7 @@ class PullLogLocator {
   // Returns the log's key. The caller has read the log current_key up to `position`. Thread-safe; blocks and
   // throws Error.
   std::string locate_log(const NodeConfig& node, const std::string& current_key, const LogPosition& position);
+  bool is_configured(NodeId node) const { return configured_ids_.contains(node); }  // Thread-safe.
 
  private:
   // The node of the log's last pull, or kNoNode. The log is known to have had known_count records.
