@@ -7,7 +7,7 @@ of one stream appeared in the wrong order. No file was lost.
 
 **Cause.** A later record still had the successor's ticket. A station supplied the earlier request again, which got a new ticket at the end of the stream.
 
-**Fix.** That request has its lost number, which the node signed. The record with its new ticket also renumbers the stream's pending tickets that followed that number.
+**First fix, since removed.** That request has its lost number, which the node signed. The record with its new ticket also renumbers the stream's pending tickets that followed that number.
 
 The `links` tester, a model, then showed the same misorder with a station that was down: the new disk took the successor's ticket before the request arrived. So:
 
@@ -18,19 +18,16 @@ The `links` tester, a model, then showed the same misorder with a station that w
 - A restored orbital disk can supply the request in its revision without a ticket. It then goes before the pending ticket whose request names it.
 - A restart of the gateway forgets the tickets' numbers from before the epoch. The gateway then uses the predecessor that each request names.
 
-**Open.** The `releases` tester, a model, found the last two of these. No fix of them was tried.
+**What that left open.** The `releases` tester, a model, found the last two of these.
 
 - A ground request names no predecessor, and never becomes a stream's last request. If only ground requests follow the lost ticket, a gateway restart after
   `obt archive accept`, or a decommissioned station that returns, still lets them appear first. After such a restart, a request without its lost number also
   goes to the end of the stream, or is refused if its node has lost it.
 - After such a restart, only the lost ticket's direct successor waits, because the predecessor of each later pull has a ticket. Once the node has taken the stream's last
   request, the one that the station supplies is refused as `out_of_order`, although no pull has appeared before it.
-  Test: `test_request_at_a_silent_station_precedes_two_successors_after_a_restart`.
 - A node of 0.3.0 drops the predecessor's id from a request when it takes the ticket. After such a restart, the station's revision of the successor therefore ends that pull's wait,
-  and it can appear before the request with the lost ticket. Test: `test_request_of_an_old_release_at_a_silent_station_precedes_its_successor`.
+  and it can appear before the request with the lost ticket.
 
-**Cost.** None, unless a pull log has lost a record. With a gap, the pending pulls of the earlier epoch that the node lacks are not prefetched before the node has reported,
-and wait for silent nodes after a disk loss. The refusal compares ids, that is clocks. With a wrong clock it can refuse a pull that would have been in order, if both its ticket and its node's disk are lost.
+**Fix.** No order is reconstructed. The tickets that the log has are offered, and a pull whose ticket is lost is [refused](../refusing-unproven-pulls.md) unless its node has already given it its turn.
 
-**Tests.** `HistoryTest.PullWithALostTicketPrecedesItsSuccessor`, and the histories `lost_ticket_at_silent_station`, `lost_ticket_at_decommissioned_station`
-and `lost_ticket_on_restored_disk`, which failed 39, 65 and 39 of 100 timings and now pass them. `tests/system/test_lost_ticket.py` runs real nodes, and expects the open failure with a decommission and the two named above.
+**Tests.** `tests/system/test_lost_ticket.py`, and the histories `lost_ticket_at_silent_station`, `lost_ticket_at_decommissioned_station` and `lost_ticket_on_restored_disk`.

@@ -11,6 +11,8 @@ its stream's last, so the first request still named the log's last one, and got 
 **Fix.** The record with such a ticket also makes it the stream's last request. The older request is then refused as `out_of_order`, like any lost request that turns up
 after a newer one has its ticket. It cannot go first, because a later disk's first request looks the same.
 
+That code is gone: a lost request with a lost number is now [refused](../refusing-unproven-pulls.md), so the older one goes first.
+
 **Cost.** None, unless a pull log has lost records.
 
 **Test.** The history `older_request_after_ticket_is_issued_again`, which failed 20 of 20 timings.

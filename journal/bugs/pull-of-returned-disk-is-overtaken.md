@@ -1,4 +1,4 @@
-# A pull on an orbital disk that returns follows a later pull (open)
+# A pull on an orbital disk that returns follows a later pull
 
 Found by a model that reviewed an exemption of the simulator's checker.
 
@@ -8,9 +8,6 @@ then gets pull 2 before pull 1. Both are intact, but the older request has the h
 **Cause.** The ground receives the same requests if B came first, was wiped, and A is the new disk. There pull 2 must go first, and that is the ordinary disk loss.
 Only the node's clock differs between the two histories.
 
-**Fix.** None was built. The clock could veto, as it does for [pushes](clock-decides-adoption.md): refuse a lost pull that is dated after one of the current disk.
-A new disk whose clock is behind would then have its lost pulls refused, and that fault is more common than the return of an old disk.
+**Fix.** The node refuses pull 1, in both histories, unless its running process accepted it: see [the decision](../refusing-unproven-pulls.md).
 
-**How to avoid it.** After an old disk returns, abandon the stream's pulls, and pull again.
-
-**Test.** `OpenHistoryTest.KnownIssuePullOfAReturnedDiskFollowsALaterPull`, which is expected to fail.
+**Test.** `SimulatedPullTest.PullOfAReturnedDiskIsRefusedAfterALaterOne`.

@@ -84,9 +84,9 @@ std::optional<TransferId> TicketBook::find_last_request(const std::string& strea
 }
 
 std::vector<TransferId> TicketBook::list_tickets(const std::string& stream) const {
-  std::vector<TransferId> ids;
-  for (const auto& [number, id] : streams_.at(stream).tickets) ids.push_back(id);
-  return ids;
+  if (!streams_.contains(stream)) return {};
+  const auto ids = streams_.at(stream).tickets | std::views::values;
+  return {ids.begin(), ids.end()};
 }
 
 std::vector<TransferId> TicketBook::list_requests(const std::string& stream) const {

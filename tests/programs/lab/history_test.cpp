@@ -102,25 +102,6 @@ shard_put time=48 row=2 is_replacement=true
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "the store has no shard payload");
 }
 
-// Expected to fail. The second disk is mounted for one pass, in which its pull gets the first ticket.
-TEST(OpenHistoryTest, KnownIssuePullOfAReturnedDiskFollowsALaterPull) {
-  const Report report = run_simulation(parse_history(R"(
-settings seed=1 duration=20 drain=600 must_drain=true
-drain_passes
-node name=sat-1 role=orbital
-node name=gs-1 role=station
-node name=archive-1 role=archive
-contact node=sat-1 station=gs-1 start=6 end=8 downlink_mbps=4 uplink_mbps=1 delay=0.03
-transfer row=1 time=0 node=sat-1 direction=pull stream=a size_bytes=1000
-transfer row=2 time=5 node=sat-1 direction=pull stream=a size_bytes=600000
-event action=wipe time=3 node=sat-1 duration=1
-event action=rollback time=10 node=sat-1 duration=1 snapshot_time=2
-)"));
-  EXPECT_TRUE(report.violations.empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(report.rows.at(0).path, report.rows.at(1).path),
-                          "inbox/a/00000002/row-1");
-}
-
 // Expected to fail: gs-2 receives only from the nodes to which it has sent, and has no cause to send to gs-1.
 TEST(OpenHistoryTest, KnownIssueStationBehindANatTakesNoCopyDuringAnArchiveOutage) {
   const auto count_copied_bytes = [](bool has_nat) {

@@ -208,7 +208,9 @@ TEST_P(SimulatedDiskLossTest, KeepsOrderAcrossAWipeAClockStepAndARestart) {
   add_push(10, 6s);
   expect_rows_in_order(run_fleet());
   for (ScenarioTransfer& transfer : scenario.transfers) transfer.direction = Direction::kPull;
-  expect_rows_in_order(run_fleet());
+  const Report report = run_fleet();
+  EXPECT_THAT(report.rows[0].path, EndsWith("/00000001/row-1.bin"));
+  EXPECT_EQ(report.rows[1].state, RowState::kRefused);  // A disk that has returned would look the same.
 }
 
 TEST_P(SimulatedDiskLossTest, LatePullIsNotQueuedBehindANewerOneWithALowerId) {

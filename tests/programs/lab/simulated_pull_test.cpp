@@ -89,16 +89,56 @@ TEST_P(SimulatedPullTest, RestoredDiskDoesNotRepeatAPull) {
   EXPECT_EQ(file_count, 2);
 }
 
-TEST_P(SimulatedPullTest, LostPullsGoFirstAfterAWipeAClockStepAndARestart) {
-  add_pull(0s, 800'000);
+// Row 3 could be from a disk that has returned. Row 4 follows the refusal, so a restart leaves it in order.
+TEST_P(SimulatedPullTest, WipeAndRestartRefuseOnlyThePullBetweenThem) {
+  for (const std::uint64_t first_size_bytes : {800'000, 1000}) {  // The lost pulls are pending, or visible.
+    scenario.transfers.clear();
+    add_pull(0s, first_size_bytes);
+    for (const Duration time : {0s, 6s, 27s}) add_pull(time);
+    scenario.contacts = scenario.plan = {};
+    add_pass(kStation, 1s, 3s);
+    add_pass(kStation, 10s, 25s);
+    add_pass(kStation, 32s, 36s);
+    scenario.events = {{4s, kWipe, kSatellite, 1s},
+                       {.time = 4s, .action = kClockSkew, .target = kSatellite, .clock_offset = -1h},
+                       {7s, kKill, kSatellite, 1s},
+                       {29s, kKill, kSatellite, 1s}};
+    const Report report = run_fleet();
+    EXPECT_EQ(report.rows[2].state, RowState::kRefused);
+    EXPECT_THAT(report.rows[2].reason, testing::HasSubstr("accepted before this node's last restart"));
+    for (const std::size_t index : {0, 1, 3}) EXPECT_EQ(report.rows[index].state, RowState::kVisible);
+  }
+}
+
+// The second disk is mounted for one pass, in which its pull gets the first ticket.
+TEST_P(SimulatedPullTest, PullOfAReturnedDiskIsRefusedAfterALaterOne) {
   add_pull(0s);
-  add_pull(6s);
-  add_pass(kStation, 1s, 3s);
-  add_pass(kStation, 10s, 25s);
-  scenario.events = {{4s, kWipe, kSatellite, 1s},
-                     {.time = 4s, .action = kClockSkew, .target = kSatellite, .clock_offset = -1h},
+  add_pull(5s, 600'000);
+  add_pass(kStation, 6s, 8s);
+  add_pass(kStation, 20s, 30s);
+  scenario.events = {{3s, kWipe, kSatellite, 1s}, {10s, kRollback, kSatellite, 1s, 2s}};
+  const auto expect_first_row_refused = [this] {
+    const Report report = run_fleet();
+    EXPECT_EQ(report.rows[0].state, RowState::kRefused);
+    EXPECT_THAT(report.rows[1].path, testing::HasSubstr("/00000001/"));
+  };
+  expect_first_row_refused();
+
+  // Row 2 is offered and published before the gateway answers for row 1.
+  scenario.transfers.back().size_bytes = 1000;
+  scenario.contacts.front().uplink = {};
+  expect_first_row_refused();
+}
+
+TEST_P(SimulatedPullTest, RestartDoesNotRefuseThePullAfterAnAbandonedOne) {
+  for (const Duration time : {0s, 5s, 5s}) add_pull(time);
+  add_pass(kStation, 1s, 4s);
+  add_pass(kStation, 10s, 15s);
+  scenario.events = {{.time = 6s, .action = kAbandon, .target = kSatellite, .transfer_index = 1},
                      {7s, kKill, kSatellite, 1s}};
-  expect_rows_in_order();
+  const Report report = run_fleet();
+  EXPECT_EQ(report.rows[1].state, RowState::kAbandoned);
+  EXPECT_EQ(report.rows[2].state, RowState::kVisible);
 }
 
 TEST_P(SimulatedPullTest, NewPullWaitsWithoutATimeoutForAStationThatHidesARequest) {
@@ -119,7 +159,7 @@ TEST_P(SimulatedPullTest, LostPullsDoNotOvertakeAPredecessorThatNoGroundNodeKnow
   const auto expect_successors_refused = [](const Report& report) {
     for (const RowOutcome& row : std::span(report.rows).subspan(1)) {
       EXPECT_EQ(row.state, RowState::kRefused);
-      EXPECT_THAT(row.reason, testing::StartsWith("it would be out of order"));
+      EXPECT_THAT(row.reason, testing::StartsWith("it could be out of order"));
     }
   };
   scenario.events = {{5s, kWipe, kSatellite, 1s}};

@@ -157,11 +157,8 @@ class OrderChecker {
     const Duration end_time = earlier_file ? earlier_file->time : later_file.time;
     if (is_exempt(Limit::kForgottenFact, earlier_index, find_order_loss(earlier_index, end_time)))
       return true;
-    if (earlier_file) {
-      return is_exempt(Limit::kSilence, earlier_index, find_disk_return(earlier_index, later_index, *loss)) ||
-             is_exempt(Limit::kSilence, earlier_index,
-                       find_predecessor_return(earlier_index, later_index, *loss));
-    }
+    if (earlier_file)
+      return is_exempt(Limit::kSilence, earlier_index, find_disk_return(earlier_index, later_index, *loss));
     const std::set<NodeId> holders = list_manifest_holders(earlier_index, {loss->start, later_file.time});
     if (holders.empty()) return is_exempt(Limit::kForgottenFact, earlier_index, loss);
     return std::ranges::all_of(holders, [&](NodeId holder) {
@@ -187,17 +184,16 @@ class OrderChecker {
            });
   }
 
-  // The rollback that brought back the row, on a disk that was lost between first_loss and the later
-  // submission. Its inbox lacks the later files. For a push it also takes a wrong clock, and the file must be
-  // marked. Gateways order whole chains, so it suffices that the disk has the chain of that push.
+  // The rollback that brought back a push, on a disk that was lost between first_loss and the later
+  // submission. It also takes a wrong clock, and the file must be marked. Gateways order whole chains, so it
+  // suffices that the disk has the chain of that push.
   const ObservedFault* find_disk_return(std::size_t row_index, std::size_t later_index,
                                         const ObservedFault& first_loss) const {
     const Duration file_time = find_first_file(row_index)->time;
     const bool is_marked =
         std::ranges::any_of(run_.rows[row_index].final_statuses,
                             [](const NodeStatus& entry) { return entry.status->is_order_unproven; });
-    if (direction_ == Direction::kPush &&
-        !(is_marked && run_.faults.find_fault(node_, {FaultType::kClockError}, {{}, file_time})))
+    if (!is_marked || !run_.faults.find_fault(node_, {FaultType::kClockError}, {{}, file_time}))
       return nullptr;
     const auto is_disk_loss = [&](const ObservedFault& fault) {
       return fault.type == FaultType::kDiskLoss && fault.node == node_ && &fault >= &first_loss;
@@ -205,9 +201,8 @@ class OrderChecker {
     const auto contains_row = [&](Duration snapshot_time) {
       const Duration submission_time = run_.scenario.transfers[row_index].time;
       return snapshot_time > submission_time ||
-             (direction_ == Direction::kPush && snapshot_time > 0s &&
-              !run_.faults.find_fault(node_, {FaultType::kCrash, FaultType::kDiskLoss},
-                                      {snapshot_time, submission_time}));
+             (snapshot_time > 0s && !run_.faults.find_fault(node_, {FaultType::kCrash, FaultType::kDiskLoss},
+                                                            {snapshot_time, submission_time}));
     };
     return run_.faults.find_fault([&](const ObservedFault& rollback) {
       const auto is_reverted_loss = [&](const ObservedFault& loss) {
@@ -219,22 +214,6 @@ class OrderChecker {
              run_.scenario.transfers[later_index].time <= rollback.start &&
              run_.faults.find_fault(is_reverted_loss) != nullptr;
     });
-  }
-
-  // The same for a pull that the row must follow, and that the later row has overtaken too.
-  const ObservedFault* find_predecessor_return(std::size_t row_index, std::size_t later_index,
-                                               const ObservedFault& loss) const {
-    if (direction_ == Direction::kPush) return nullptr;
-    const auto get_position = [this](std::size_t index) {
-      return std::pair(find_first_file(index)->time, find_first_file(index)->sequence);
-    };
-    for (const std::size_t index : row_indexes_) {
-      if (index >= row_index || !find_first_file(index) || get_position(index) < get_position(later_index) ||
-          run_.find_submission_loss(index, loss.start) != &loss)
-        continue;
-      if (const ObservedFault* rollback = find_disk_return(index, later_index, loss)) return rollback;
-    }
-    return nullptr;
   }
 
   // The fault that removed the logged order of a row that its node has lost, if no gateway remembers it

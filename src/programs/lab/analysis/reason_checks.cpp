@@ -89,7 +89,8 @@ class ReasonChecker {
       case kLostWithDisk:
       case kOutOfOrder:
         return period.status->state == TransferState::kRecovered ||
-               run_.faults.find_fault(transfer.node, {kDiskLoss}, {transfer.time, period.start});
+               run_.faults.find_fault(transfer.node, {kDiskLoss}, {transfer.time, period.start}) ||
+               (transfer.direction == Direction::kPull && may_lack_position(row_index, period.start));
       case kNodeStarting:
       case kVerifying:
       case kRecordingOutcome:
@@ -117,6 +118,14 @@ class ReasonChecker {
   }
 
  private:
+  // Whether the store may have lost the pull's ticket, or its node has restarted since, on a replaced disk.
+  bool may_lack_position(std::size_t row_index, Duration time) const {
+    const ScenarioTransfer& transfer = run_.scenario.transfers[row_index];
+    return run_.faults.find_record_loss(run_.get_log_key(row_index), {transfer.time, time}, time) ||
+           (run_.faults.find_fault(transfer.node, {kDiskLoss}, {{}, time}) &&
+            run_.faults.find_fault(transfer.node, {kCrash}, {transfer.time, time}));
+  }
+
   // The fleet's start counts as a fault, because its nodes have yet to connect.
   bool has_current_fault(NodeId node, const std::vector<FaultType>& types, Period period,
                          NodeId orbital_node) const {

@@ -85,10 +85,10 @@ struct PullOffer {
   std::optional<Content> replacement;  // With `failure`: another payload of the same file.
   std::uint64_t priority_nonce =
       0;  // Not in `request`, because a node of release 0.3.0 would never change it there.
-  std::string requested_name;  // If it is set, request.name was resolved from it.
+  bool is_last_request = false;  // It is the last request from orbit that its stream has in the log.
 
   OBT_FIELDS(request, is_abandonment_requested, failure, abandoned_by, abandoned_prefix, replacement,
-             priority_nonce, requested_name)
+             priority_nonce, kRetiredField<std::string>, is_last_request)
 };
 
 // From a gateway to an orbital node, which adopts the pulls that it does not know.
@@ -142,14 +142,19 @@ inline bool overrides_outcome(TransferState reported_state, TransferState logged
 }
 
 inline Reason explain_lost_outcome(TransferState logged_state) {
-  return {
-      ReasonCode::kLostWithDisk,
-      fmt::format("it ended as {} before this node's disk was restored; pull it again if it is still needed",
-                  to_string(logged_state))};
+  return {ReasonCode::kLostWithDisk, fmt::format("it ended as {} before this node's disk or the store was "
+                                                 "restored; pull it again if it is still needed",
+                                                 to_string(logged_state))};
+}
+
+inline Reason explain_unproven_position(std::string_view cause) {
+  return {ReasonCode::kOutOfOrder,
+          fmt::format("it could be out of order: {}; pull it again if it is still needed", cause)};
 }
 
 // Whether the orbital node still waits for the turn of this request. One without a ticket is from release
 // 0.2.0 or earlier, whose nodes ordered their pulls themselves.
 inline bool awaits_ticket(const Manifest& request) { return request.ticket && request.ticket->number == 0; }
+inline bool has_had_turn(const Manifest& request) { return request.ticket && request.ticket->number > 0; }
 
 }  // namespace obt

@@ -10,7 +10,7 @@ namespace obt {
 
 class OfferSender {
  public:
-  using Describer = std::function<std::optional<PullOffer>(const CustodyEntry&)>;  // nullopt: it must wait.
+  using Describer = std::function<PullOffer(const CustodyEntry&)>;
   using NodePredicate = std::function<bool(NodeId orbital_node)>;
 
   OfferSender(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,

@@ -102,7 +102,7 @@ void PullSource::abandon_predecessors(const CustodyEntry& entry) {
   const bool is_lost_request = !ticket && sources_.get_knowledge(entry.id).is_orphaned;
   std::vector<TransferId> ids =
       is_lost_request ? book.list_request_chain(entry.manifest->ticket.value_or(Ticket{}).previous_request)
-                      : book.list_predecessors(entry.id);
+                      : node.issuer.list_predecessors(entry);
   // Ground requests overtake an abandoned request without a ticket, and a restart applies the command again.
   const auto& limit = commands_.find_command(entry.id, CommandType::kAbandonPredecessors)->last_ticket_number;
   const auto get_number = [&](const TransferId& id) {
@@ -122,8 +122,7 @@ void PullSource::abandon_predecessors(const CustodyEntry& entry) {
     ledger_.save_entry(predecessor);
     ledger_.raise_event(predecessor, EntryEvent::kRequestChanged);
   }
-  if (!ticket || node.issuer.may_follow_lost_ticket(entry))
-    node.waived_boot_ids[entry.manifest->stream] = node.reported_boot_id;
+  if (!ticket) node.waived_boot_ids[entry.manifest->stream] = node.reported_boot_id;
   resume_requests(entry.orbital_node);
 }
 
@@ -224,7 +223,8 @@ void PullSource::submit_request(const CustodyEntry& entry) {
     const WallTime now = context_.get_wall_time();
     node.issuer.add_outcome(request, request.state, request.sequence,
                             std::min(now, request.final_time.value_or(now)));
-  } else if (!may_order_requests(entry.orbital_node, request.stream) || book.is_blocked(entry.id)) {
+  } else if (!may_order_requests(entry.orbital_node, request.stream) || book.is_blocked(entry.id) ||
+             node.issuer.has_lost_ticket(entry.id)) {
     shards_.reply_without_ticket(entry);
   }
   apply_decommission(entry);
@@ -383,7 +383,6 @@ void PullSource::handle_presence_change(const TransferId& id, InboxSequence sequ
 void PullSource::handle_log_advance(NodeId orbital_node, bool is_own_record) {
   if (unestimated_nodes_.erase(orbital_node) > 0) bookings_.request_estimate(orbital_node);
   if (!is_own_record) return;
-  // A station of an earlier release would break the signature of a ticket that contains the receipt.
   const LogFollower<PullRecord>& follower = get_node(orbital_node).issuer.get_follower();
   router_.send_message(
       orbital_node, ReceiptUpdate{.new_receipts = {{follower.get_log().get_key(), follower.get_position()}}});
@@ -423,11 +422,12 @@ void PullSource::handle_stalled_pulls(const MessageOrigin& origin, const Stalled
   for (const StalledPull& pull : list.pulls) {
     const CustodyEntry* entry = ledger_.find_entry(pull.id);
     if (entry == nullptr) statuses_.send_final_notice(origin.node, pull.id);
-    if (entry == nullptr || !issuer.get_book().contains(pull.id)) continue;
+    if (entry == nullptr || !(issuer.get_book().contains(pull.id) || issuer.has_lost_ticket(pull.id)))
+      continue;
     const std::optional<Ticket> ticket = find_ticket(*entry);
     if (pull.obstacle == PullObstacle::kTicket && !ticket) {
       if (!issuer.confirm_previous_request(*entry, pull.previous_request) &&
-          issuer.get_book().is_blocked(pull.id))
+          issuer.get_book().is_blocked(pull.id) && issuer.get_follower().is_at_end())
         answer.last_requests[pull.id] = issuer.get_book().find_last_request(entry->manifest->stream);
     } else if (ticket && ticket->number <= pull.last_ticket_number) {
       issuer.renumber_stream(pull.id, pull.last_ticket_number);
@@ -451,24 +451,13 @@ bool PullSource::can_remove_obstacle(const CustodyEntry& entry, const StalledPul
          (!shards_.find_read_failure(entry.id) || shards_.find_replacement(entry.id));
 }
 
-// A silent ground node may hold the request of a ticket that the log has lost. A new disk would not wait for
-// it, so the tickets after it wait as new requests do, and then until that request has a ticket again.
-bool PullSource::is_offer_withheld(const CustodyEntry& entry) const {
-  const auto position = nodes_.find(entry.orbital_node);
-  if (position == nodes_.end() || entry.is_abandonment_requested) return false;
-  const NodePulls& node = position->second;
-  if (!node.issuer.may_follow_lost_ticket(entry) || node.issuer.is_known_to_node(entry)) return false;
-  const std::string& stream = entry.manifest->stream;
-  return !node.reported_boot_id || find_history_wait(entry.orbital_node, stream) ||
-         node.issuer.has_preordered_request(stream);
-}
-
-std::optional<PullOffer> PullSource::describe_offer(const CustodyEntry& entry) const {
-  if (is_offer_withheld(entry)) return std::nullopt;
+PullOffer PullSource::describe_offer(const CustodyEntry& entry) const {
   PullOffer offer{*entry.manifest, entry.is_abandonment_requested, shards_.find_read_failure(entry.id)};
   offer.abandoned_by = statuses_.find_abandoning_token(entry);
   offer.request.signature = {};
   offer.request.ticket = find_ticket(entry).value_or(Ticket{});
+  offer.is_last_request =
+      nodes_.at(entry.orbital_node).issuer.get_book().find_last_request(offer.request.stream) == entry.id;
   offer.abandoned_prefix = find_abandoned_prefix(entry.id);
   offer.replacement = shards_.find_replacement(entry.id);
   if (entry.requested_priority) {
@@ -477,18 +466,6 @@ std::optional<PullOffer> PullSource::describe_offer(const CustodyEntry& entry) c
   }
   if (const Content* content = entry.find_content(); content != nullptr && !shards_.is_provisional(entry.id))
     offer.request.content = *content;
-  // A node of release 23e9e9e names a restored file after its request.
-  if (!sources_.has_reported_version(entry.orbital_node) && parse_restore_path(offer.request.name)) {
-    offer.requested_name = offer.request.name;
-    const std::optional<PlannedPull> plan = shards_.find_plan(entry);
-    offer.request.name = plan ? plan->file.origin : std::string(offer.request.get_resolved_name());
-    // It signs this name, which must still tell a repetition of `latest` from another request.
-    if (const std::optional<RestorePath> file = parse_restore_path(offer.request.name);
-        file && file->sequence && !parse_restore_path(offer.requested_name)->sequence) {
-      offer.request.name =
-          fmt::format("{}{}/{}/latest/{}", kRestorePrefix, file->node_name, file->stream, file->file_name);
-    }
-  }
   return offer;
 }
 

@@ -87,8 +87,7 @@ class PullSource final : private TicketListener {
   void confirm_offers(NodeId orbital_node, const PullOfferList& list);
   void handle_stalled_pulls(const MessageOrigin& origin, const StalledPullList& list);
   bool can_remove_obstacle(const CustodyEntry& entry, const StalledPull& pull) const;
-  bool is_offer_withheld(const CustodyEntry& entry) const;
-  std::optional<PullOffer> describe_offer(const CustodyEntry& entry) const;
+  PullOffer describe_offer(const CustodyEntry& entry) const;
   std::optional<Ticket> find_ticket(const CustodyEntry& entry) const;
   std::optional<Reason> find_history_wait(NodeId orbital_node, const std::string& stream) const;
 

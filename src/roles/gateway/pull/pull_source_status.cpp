@@ -12,14 +12,13 @@ void PullSource::describe_pull(const CustodyEntry& entry, TransferStatus& status
     status.eta = bookings_.get_booking(entry.id).eta;
     status.deadline_status = bookings_.get_booking(entry.id).deadline_status;
   }
-  const std::optional<Reason> history_wait = find_ticket(entry) && !is_offer_withheld(entry)
-                                                 ? std::nullopt
-                                                 : find_history_wait(entry.orbital_node, status.stream);
+  const std::optional<Reason> history_wait =
+      find_ticket(entry) ? std::nullopt : find_history_wait(entry.orbital_node, status.stream);
   const std::optional<PlannedPull> planned_pull = shards_.find_plan(entry);
   if (planned_pull) status.content = planned_pull->file;
   if (status.content && !status.content->get_origin().empty()) status.name = status.content->get_origin();
-  status.awaits_ticket =
-      entry.manifest && !entry.is_closed() && !entry.is_abandonment_requested && !find_ticket(entry);
+  status.awaits_ticket = entry.manifest && !has_had_turn(*entry.manifest) && !entry.is_closed() &&
+                         !entry.is_abandonment_requested && !find_ticket(entry);
   if (entry.is_closed()) {
     status.state = TransferState::kActive;
     status.reason = {ReasonCode::kRecordingOutcome,

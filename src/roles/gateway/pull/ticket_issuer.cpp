@@ -70,14 +70,16 @@ void TicketIssuer::submit_ground_request(Manifest request, const Submission& sub
 
 void TicketIssuer::add_request(const CustodyEntry& entry) {
   const Manifest& request = *entry.manifest;
-  if (book_.find_ticket(entry.id)) return;
+  if (book_.find_ticket(entry.id) || overtaken_ids_.contains(entry.id)) return;
   if (awaits_ticket(request)) {
+    lost_tickets_.erase(entry.id);
     if (!book_.contains(entry.id))
       book_.add_request(entry.id, request.stream, request.ticket->previous_request);
-  } else {
+  } else if (has_had_turn(request)) {
     book_.remove_pull(entry.id);
-    const std::uint64_t number = request.ticket.value_or(Ticket{}).number;
-    if (preordered_numbers_.emplace(entry.id, number).second) preordered_pulls_.emplace(number, entry.id);
+    lost_tickets_.try_emplace(entry.id);
+  } else {
+    version_1_ids_.insert(entry.id);
   }
   if (sources_.get_knowledge(entry.id).is_orphaned) orphaned_ids_.insert(entry.id);
   follower_.schedule_proposal();
@@ -103,7 +105,11 @@ void TicketIssuer::finalize_content(const TransferId& id) {
 bool TicketIssuer::confirm_previous_request(const CustodyEntry& entry,
                                             const std::optional<TransferId>& previous_request) {
   if (previous_request != book_.find_last_request(entry.manifest->stream)) return false;
-  if (book_.is_blocked(entry.id)) book_.add_request(entry.id, entry.manifest->stream, previous_request);
+  if (previous_request == entry.id) {
+    overtaken_ids_.insert(entry.id);  // The log has lost its ticket, and a later one names it.
+  } else if (book_.is_blocked(entry.id)) {
+    book_.add_request(entry.id, entry.manifest->stream, previous_request);
+  }
   follower_.schedule_proposal();
   return true;
 }
@@ -120,23 +126,23 @@ void TicketIssuer::call_after_read(const TransferId& id, std::function<void()> c
   follower_.schedule_read();
 }
 
-bool TicketIssuer::may_follow_lost_ticket(const CustodyEntry& entry) const {
-  const std::optional<Ticket> ticket = book_.find_ticket(entry.id);
-  if (!ticket || !has_log_gap()) return false;
-  if (ticket->number <= get_epoch_base() || original_numbers_.contains(entry.id)) return true;
-  // A restart forgets original_numbers_.
-  const std::optional<TransferId> previous_id = entry.manifest->ticket.value_or(Ticket{}).previous_request;
-  return previous_id && !book_.find_ticket(*previous_id) && !catalog_.has_final_status(*previous_id);
-}
-
-bool TicketIssuer::has_preordered_request(const std::string& stream) const {
-  return std::ranges::any_of(preordered_numbers_ | std::views::keys, [&](const TransferId& id) {
-    return ledger_.find_entry(id)->manifest->stream == stream;
+// Pulls with lost tickets are not in book_. The numbers that their node has signed order them.
+std::vector<TransferId> TicketIssuer::list_predecessors(const CustodyEntry& entry) const {
+  const auto get_position = [this](const TransferId& id) {
+    const Manifest& request = *ledger_.find_entry(id)->manifest;
+    return has_had_turn(request) ? request.ticket->number : get_original_number(id);
+  };
+  std::vector<TransferId> candidates;
+  if (has_lost_ticket(entry.id)) candidates = book_.list_tickets(entry.manifest->stream);
+  std::ranges::copy(lost_tickets_ | std::views::keys, std::back_inserter(candidates));
+  std::erase_if(candidates, [&](const TransferId& id) {
+    return ledger_.find_entry(id)->manifest->stream != entry.manifest->stream ||
+           get_position(id) >= get_position(entry.id);
   });
-}
-
-bool TicketIssuer::is_known_to_node(const CustodyEntry& entry) const {
-  return sources_.is_confirmed(entry) && !sources_.get_knowledge(entry.id).is_orphaned;
+  std::vector<TransferId> ids = book_.list_predecessors(entry.id);
+  std::ranges::copy(candidates, std::back_inserter(ids));
+  if (!candidates.empty()) std::ranges::stable_sort(ids, {}, get_position);
+  return ids;
 }
 
 void TicketIssuer::mark_passed_tickets(const std::string& stream, std::uint64_t last_number) {
@@ -147,22 +153,19 @@ std::uint64_t TicketIssuer::get_epoch_base() const {
   return follower_.get_position().epoch << kTicketEpochShift;
 }
 
-bool TicketIssuer::has_log_gap() const {
-  if (get_epoch_base() == 0) return false;
-  const std::shared_ptr<const Epoch> epoch = shards_.get_object_store().find_log_registry()->get_epoch();
-  const auto log = epoch->logs.find(follower_.get_log().get_key());
-  return log != epoch->logs.end() && !log->second.lost_indices.empty();
+std::uint64_t TicketIssuer::get_original_number(const TransferId& id) const {
+  if (original_numbers_.contains(id)) return original_numbers_.at(id);
+  return book_.find_ticket(id).value_or(Ticket{UINT64_MAX}).number;
 }
 
 std::optional<PullRecord> TicketIssuer::propose_record() {
   ground_requests_.begin_operation();
   current_read_callbacks_.merge(std::exchange(next_read_callbacks_, {}));
   PullRecord record;
-  propose_renumbering(record);
+  propose_refusals(record);
+  if (record.empty()) propose_renumbering(record);
   if (record.empty()) {
-    preorder_named_requests();
     propose_requests(record);
-    propose_refusals(record);
     std::ranges::move(
         ground_requests_.propose_tickets(
             kBatchSize, [&](const std::string& stream) { return find_unticketed_pull(stream, record); }),
@@ -171,6 +174,9 @@ std::optional<PullRecord> TicketIssuer::propose_record() {
   std::uint64_t number = std::max(last_number_, get_epoch_base());
   for (IssuedTicket& ticket : record.tickets) {
     if (ticket.number == 0) ticket.number = ++number;
+    // If an earlier record is lost, this one still shows that the ticket follows that request.
+    if (const std::optional<TransferId> last_request = book_.find_last_request(ticket.request.stream))
+      record.last_requests.try_emplace(ticket.request.stream, *last_request);
   }
   propose_outcomes(record);
   for (const auto& [id, sequence] : presence_changes_ | std::views::take(kBatchSize)) {
@@ -204,11 +210,12 @@ std::optional<TransferId> TicketIssuer::find_unticketed_pull(const std::string& 
                                                              const PullRecord& record) const {
   std::vector<TransferId> ids = catalog_.list_unticketed_pulls(orbital_node_, stream);
   std::ranges::copy(book_.list_requests(stream), std::back_inserter(ids));
-  std::ranges::copy(preordered_numbers_ | std::views::keys, std::back_inserter(ids));
+  std::ranges::copy(version_1_ids_, std::back_inserter(ids));
   std::set<TransferId> proposed_ids;
   for (const IssuedTicket& ticket : record.tickets) proposed_ids.insert(ticket.request.id);
   for (const TransferId& id : ids) {
-    if (proposed_ids.contains(id) || outcomes_.contains(id) || book_.find_ticket(id)) continue;
+    if (proposed_ids.contains(id) || outcomes_.contains(id) || book_.find_ticket(id) || has_lost_ticket(id))
+      continue;
     const CustodyEntry* entry = ledger_.find_entry(id);
     if (entry == nullptr || !entry->manifest ||
         (entry->manifest->stream == stream && !entry->is_abandonment_requested))
@@ -238,6 +245,12 @@ void TicketIssuer::propose_contents(PullRecord& record) {
         record.tickets, [&](const IssuedTicket& ticket) { return ticket.request.id == id; });
     if (!gets_ticket) record.final_tickets.emplace_back(describe_ticket(id)).is_provisional = false;
   }
+  // The record renews the claim of a restore, which the store may have lost with the ticket.
+  for (const auto& [id, is_content_logged] : lost_tickets_) {
+    if (record.final_tickets.size() >= kBatchSize) break;
+    if (!is_content_logged && !finalized_ids_.contains(id))
+      record.final_tickets.emplace_back(describe_ticket(id)).is_provisional = false;
+  }
 }
 
 // All tickets of a stream move in one record, which keeps their order. In a new epoch, this also logs the
@@ -250,121 +263,51 @@ void TicketIssuer::propose_renumbering(PullRecord& record) {
     last_number_ = std::max(last_number_, passed_number);
     // A gateway that had not read the lost records may have renumbered only the stream's first tickets.
     std::vector<TransferId> ids = book_.list_tickets(stream);
-    std::ranges::stable_sort(ids, {}, [this](const TransferId& id) {
-      return original_numbers_.contains(id) ? original_numbers_.at(id) : book_.find_ticket(id)->number;
-    });
+    std::ranges::stable_sort(ids, {}, std::bind_front(&TicketIssuer::get_original_number, this));
     for (const TransferId& id : ids) record.tickets.push_back(describe_ticket(id));
     return;
   }
-}
-
-// The stream's tickets from the first that is known to have followed lost_number, each with the number that
-// it had then, or UINT64_MAX. Numbers of different epochs prove no order.
-TicketIssuer::NumberedPulls TicketIssuer::list_later_tickets(const std::string& stream,
-                                                             std::uint64_t lost_number) const {
-  NumberedPulls pulls;
-  if (lost_number == 0 || !book_.find_next_pull(stream, 0)) return pulls;
-  for (const TransferId& id : book_.list_tickets(stream)) {
-    std::uint64_t number =
-        original_numbers_.contains(id) ? original_numbers_.at(id) : book_.find_ticket(id)->number;
-    const Ticket signed_ticket = ledger_.find_entry(id)->manifest->ticket.value_or(Ticket{});
-    if (signed_ticket.number > 0) number = std::min(number, signed_ticket.number);
-    // A restart forgets original_numbers_, but the request still names its predecessor.
-    if (const std::optional<TransferId>& previous_id = signed_ticket.previous_request;
-        number > get_epoch_base() && previous_id && preordered_numbers_.contains(*previous_id))
-      number = std::min(number, preordered_numbers_.at(*previous_id) + 1);
-    const bool is_later =
-        number > lost_number && number >> kTicketEpochShift == lost_number >> kTicketEpochShift;
-    if (!is_later && pulls.empty()) continue;
-    pulls.emplace_back(std::max(is_later ? number : UINT64_MAX, pulls.empty() ? 0 : pulls.back().first), id);
-  }
-  return pulls;
-}
-
-// A request may return in a revision from before its lost ticket. A successor that names it shows its number.
-void TicketIssuer::preorder_named_requests() {
-  if (!has_log_gap()) return;
-  for (const auto& [successor_id, number] : original_numbers_) {
-    const CustodyEntry* successor = ledger_.find_entry(successor_id);
-    if (successor == nullptr || !successor->manifest) continue;
-    const std::optional<TransferId> id = successor->manifest->ticket.value_or(Ticket{}).previous_request;
-    if (!id || !book_.contains(*id) || book_.find_ticket(*id)) continue;
-    if (preordered_numbers_.emplace(*id, number - 1).second) preordered_pulls_.emplace(number - 1, *id);
-  }
-}
-
-// Whether the node may have passed a newer request of the stream without this preordered one. It then gets a
-// ticket only once the node turns out to know it, and is refused if the node has lost it.
-bool TicketIssuer::is_overtaken(const CustodyEntry& entry) const {
-  const std::optional<TransferId> last_id = book_.find_last_request(entry.manifest->stream);
-  if (preordered_numbers_.at(entry.id) == 0 || last_id <= entry.id || is_known_to_node(entry)) return false;
-  const CustodyEntry* last_entry = ledger_.find_entry(*last_id);
-  return last_entry == nullptr || is_known_to_node(*last_entry);
 }
 
 void TicketIssuer::propose_requests(PullRecord& record) const {
   const auto may_order = [this](const std::string& stream) {
     return listener_.may_order_requests(orbital_node_, stream);
   };
-  // The ground may hold a predecessor's request in a revision from before its turn.
-  std::set<TransferId> proposed_ids;
-  std::set<std::string> streams;
-  NumberedPulls pulls;
-  for (const auto& [number, id] : preordered_pulls_) {
-    if (proposed_ids.size() >= kBatchSize) break;
-    const Manifest& request = *ledger_.find_entry(id)->manifest;
-    if (!may_order(request.stream) || is_overtaken(*ledger_.find_entry(id))) continue;
-    std::vector<TransferId> ids =
-        book_.list_request_chain(request.ticket.value_or(Ticket{}).previous_request);
-    ids.push_back(id);
-    for (const TransferId& next_id : ids) {
-      if (proposed_ids.insert(next_id).second) pulls.emplace_back(number, next_id);
-    }
-    // The log may have lost this ticket and kept later ones, which must move behind it.
-    if (streams.insert(request.stream).second)
-      std::ranges::copy(list_later_tickets(request.stream, number), std::back_inserter(pulls));
-  }
-  std::ranges::stable_sort(pulls, {}, &NumberedPulls::value_type::first);
-  for (const auto& [number, id] : pulls) {
-    record.tickets.push_back(describe_ticket(id));
-    if (proposed_ids.contains(id)) propose_last_request(record, record.tickets.back().request);
+  for (const TransferId& id : version_1_ids_) {
+    if (record.tickets.size() < kBatchSize && may_order(ledger_.find_entry(id)->manifest->stream))
+      record.tickets.push_back(describe_ticket(id));
   }
   if (!record.tickets.empty()) return;
-  const auto find_node_answer = [this](const TransferId& id) {
-    const CustodyEntry& entry = *ledger_.find_entry(id);
-    return sources_.is_confirmed(entry) ? std::optional(is_known_to_node(entry)) : std::nullopt;
+  const auto is_known_to_node = [this](const TransferId& id) {
+    return sources_.is_confirmed(*ledger_.find_entry(id))
+               ? std::optional(!sources_.get_knowledge(id).is_orphaned)
+               : std::nullopt;
   };
-  for (const TransferId& id : book_.list_next_requests(kBatchSize, find_node_answer, may_order)) {
+  for (const TransferId& id : book_.list_next_requests(kBatchSize, is_known_to_node, may_order)) {
     record.tickets.push_back(describe_ticket(id));
     record.last_requests[record.tickets.back().request.stream] = id;
   }
 }
 
-// The log has lost the records in which this request became its stream's last. Otherwise an older request
-// that names the log's last one would get the next ticket. A request that names none may be a ground request.
-void TicketIssuer::propose_last_request(PullRecord& record, const Manifest& request) const {
-  if (request.ticket.value_or(Ticket{}).previous_request &&
-      book_.find_last_request(request.stream) < request.id)
-    record.last_requests[request.stream] = request.id;
-}
-
-// Only a process that knows a request can state that it is newer than its stream's last one.
+// Refuses the pulls whose position the log cannot prove. While a node has a pull, it may still prove that.
 void TicketIssuer::propose_refusals(PullRecord& record) const {
-  for (const TransferId& id : orphaned_ids_) {
-    if (record.outcomes.size() == kBatchSize) break;
-    const CustodyEntry& entry = *ledger_.find_entry(id);
-    // Preordered requests may take their predecessors along.
-    const bool is_too_late = preordered_numbers_.contains(id)
-                                 ? is_overtaken(entry)
-                                 : preordered_numbers_.empty() && book_.is_blocked(id);
-    if (!is_too_late || !listener_.may_order_requests(orbital_node_, entry.manifest->stream)) continue;
-    if (outcomes_.contains(id) || !sources_.get_knowledge(id).is_orphaned) continue;
+  const auto refuse_pull = [&](const TransferId& id, std::string_view cause) {
+    if (record.outcomes.size() == kBatchSize || outcomes_.contains(id)) return;
     record.outcomes.push_back(create_outcome(describe_ticket(id).request, TransferState::kRefused,
                                              /*sequence=*/0, context_.get_wall_time()));
-    record.outcomes.back().refusal_reason = {
-        ReasonCode::kOutOfOrder,
-        "it would be out of order: the node lost it with its disk, and it does not follow its stream's last "
-        "request; pull it again if it is still needed"};
+    record.outcomes.back().refusal_reason = explain_unproven_position(cause);
+  };
+  for (const TransferId& id : overtaken_ids_)
+    refuse_pull(id, "the store has lost its ticket, and a later pull of its stream has one");
+  for (const TransferId& id : orphaned_ids_) {
+    if (overtaken_ids_.contains(id) || !sources_.get_knowledge(id).is_orphaned ||
+        !listener_.may_order_requests(orbital_node_, ledger_.find_entry(id)->manifest->stream))
+      continue;
+    if (has_lost_ticket(id)) {
+      refuse_pull(id, "the store has lost its ticket, and the node has lost it with its disk");
+    } else if (book_.is_blocked(id)) {
+      refuse_pull(id, "the node lost it with its disk, and it does not follow its stream's last request");
+    }
   }
 }
 
@@ -412,6 +355,7 @@ void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
   };
   for (const PullRecord& record : segment.records) {
     for (const IssuedTicket& ticket : record.tickets) apply_ticket(ticket);
+    for (const IssuedTicket& ticket : record.tickets) drop_overtaken_tickets(ticket);
     // A reply names the stream's previous ticket, which is final only once the whole record is applied.
     for (const IssuedTicket& ticket : record.tickets) issue_reply(ticket);
     for (const IssuedTicket& ticket : record.final_tickets) apply_content(ticket);
@@ -446,6 +390,7 @@ CustodyEntry* TicketIssuer::ensure_entry(const IssuedTicket& ticket) {
 void TicketIssuer::apply_content(const IssuedTicket& ticket) {
   const TransferId& id = ticket.request.id;
   if (!shards_.is_provisional(id)) finalized_ids_.erase(id);
+  if (has_lost_ticket(id)) lost_tickets_[id] = true;
   if (!ticket.content || catalog_.has_final_status(id)) return;
   if (book_.find_ticket(id)) return issue_reply(ticket);
   if (!awaits_ticket(ticket.request) && ledger_.find_entry(id) == nullptr) return;
@@ -471,6 +416,23 @@ void TicketIssuer::apply_ticket(const IssuedTicket& ticket) {
   if (const auto original = original_numbers_.find(request.id); original != original_numbers_.end())
     original->second = std::min(original->second, ticket.number);
   restore_ticket(*entry, ticket.number);
+}
+
+// A gateway that has issued `ticket` had renumbered every earlier ticket of the stream that it knew. The
+// store has lost the others, and logging them again would put them behind a pull that may already be visible.
+void TicketIssuer::drop_overtaken_tickets(const IssuedTicket& ticket) {
+  const std::uint64_t epoch_base = ticket.number >> kTicketEpochShift << kTicketEpochShift;
+  for (std::uint64_t number = 0; const auto id = book_.find_next_pull(ticket.request.stream, number);) {
+    number = book_.find_ticket(*id)->number;
+    if (number >= epoch_base || get_original_number(*id) >= get_original_number(ticket.request.id)) return;
+    book_.remove_pull(*id);
+    const CustodyEntry& entry = *ledger_.find_entry(*id);
+    if (has_had_turn(*entry.manifest)) {
+      add_request(entry);
+    } else {
+      overtaken_ids_.insert(*id);
+    }
+  }
 }
 
 void TicketIssuer::issue_reply(const IssuedTicket& ticket) {
@@ -510,7 +472,9 @@ void TicketIssuer::handle_store_error(const Error& error, const std::optional<Pu
 }
 
 void TicketIssuer::forget_proposals(const TransferId& id) {
-  if (const auto number = preordered_numbers_.extract(id)) preordered_pulls_.erase({number.mapped(), id});
+  version_1_ids_.erase(id);
+  lost_tickets_.erase(id);
+  overtaken_ids_.erase(id);
   orphaned_ids_.erase(id);
 }
 

@@ -53,10 +53,9 @@ class TicketIssuer final : private LogClient<PullRecord> {
   // Calls back after a new read has reached the log's end. It replaces a waiting callback for `id`.
   void call_after_read(const TransferId& id, std::function<void()> callback);
 
-  // Whether the pull has a ticket, and a record that the log has lost may have had an earlier one.
-  bool may_follow_lost_ticket(const CustodyEntry& entry) const;
-  bool has_preordered_request(const std::string& stream) const;
-  bool is_known_to_node(const CustodyEntry& entry) const;  // The node's current process has said so.
+  // Whether the node has given the pull its turn with a ticket that the log lacks. It then needs no other.
+  bool has_lost_ticket(const TransferId& id) const { return lost_tickets_.contains(id); }
+  std::vector<TransferId> list_predecessors(const CustodyEntry& entry) const;  // In order.
   std::uint64_t get_last_number() const { return last_number_; }
   const TicketBook& get_book() const { return book_; }
   LogFollower<PullRecord>& get_follower() { return follower_; }
@@ -75,14 +74,10 @@ class TicketIssuer final : private LogClient<PullRecord> {
   IssuedTicket describe_ticket(const TransferId& id, std::uint64_t number = 0) const;
   void mark_passed_tickets(const std::string& stream, std::uint64_t last_number);
   std::uint64_t get_epoch_base() const;  // Every ticket of this epoch has a higher number.
-  bool has_log_gap() const;              // Whether this epoch has accepted the loss of single records.
+  // The pull's ticket number before any renumbering that this process has seen, or UINT64_MAX.
+  std::uint64_t get_original_number(const TransferId& id) const;
   void propose_renumbering(PullRecord& record);
-  using NumberedPulls = std::vector<std::pair<std::uint64_t, TransferId>>;
-  NumberedPulls list_later_tickets(const std::string& stream, std::uint64_t lost_number) const;
-  void preorder_named_requests();
-  bool is_overtaken(const CustodyEntry& entry) const;
   void propose_requests(PullRecord& record) const;
-  void propose_last_request(PullRecord& record, const Manifest& request) const;
   void propose_refusals(PullRecord& record) const;
   void propose_outcomes(PullRecord& record) const;
   void propose_contents(PullRecord& record);
@@ -90,6 +85,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
   CustodyEntry* ensure_entry(const IssuedTicket& ticket);
   void apply_content(const IssuedTicket& ticket);
   void apply_ticket(const IssuedTicket& ticket);
+  void drop_overtaken_tickets(const IssuedTicket& ticket);
   void issue_reply(const IssuedTicket& ticket);
   void apply_outcome(PullOutcome outcome);
   void apply_presence_change(const TransferId& id, InboxSequence sequence);
@@ -112,10 +108,11 @@ class TicketIssuer final : private LogClient<PullRecord> {
 
   // What this gateway has yet to get into the log.
   GroundRequests ground_requests_;
-  // Requests that the node has put in order without this log, with the numbers that they had there.
-  std::map<TransferId, std::uint64_t> preordered_numbers_;
-  std::set<std::pair<std::uint64_t, TransferId>> preordered_pulls_;  // The same, by number.
-  std::set<TransferId> orphaned_ids_;                    // Requests without a ticket that the node has lost.
+  std::set<TransferId> version_1_ids_;  // Requests that release 0.2.0 stored. They name no previous request.
+  std::map<TransferId, bool> lost_tickets_;  // See has_lost_ticket(). true: the log has the pull's content.
+  std::set<TransferId>
+      overtaken_ids_;                  // The log has lost their tickets, and has later ones of their streams.
+  std::set<TransferId> orphaned_ids_;  // Requests without a ticket that the node has lost.
   std::map<std::string, std::uint64_t> passed_numbers_;  // By stream. Its tickets must move above the number.
   std::map<TransferId, std::uint64_t> original_numbers_;  // Of pending tickets of earlier epochs.
   std::map<TransferId, PullOutcome> outcomes_;

@@ -63,6 +63,8 @@ void Inbox::submit_pull(const Submission& submission, const StatusCallback& call
   } else {
     request.accepts_encoded_restore = parse_restore_path(request.name).has_value();
     bases_.offer_base(request);
+    if (queue_.find_first_unordered(request.stream) == nullptr)
+      tickets_.follow_foreign_request(request.stream);
     request.ticket = {.previous_request = tickets_.append_request(request.stream, request.id),
                       .boot_id = boot_id_};
     update_pull(registry_.register_transfer(request, submission.idempotency_key));
@@ -143,11 +145,11 @@ void Inbox::accept_offer(const PullOffer& offer) {
     if (offer.request.ticket.value_or(Ticket{}).number == 0) return;
     Manifest request = offer.request;
     request.content.reset();
-    if (!offer.requested_name.empty()) request.name = offer.requested_name;
     request.accepts_encoded_restore = parse_restore_path(request.name).has_value();
     request.ticket = {.boot_id = boot_id_};
     if (offer.priority_nonce != 0) request.priority_nonce = offer.priority_nonce;
     ++request.revision;
+    if (offer.is_last_request) tickets_.set_foreign_request(request.stream, request.id);
     // A restored archive can forget a ground request, and accept its retry as a new one.
     const std::string key = derive_ground_request_key(request);
     const std::optional<TransferStatus> original =
@@ -264,6 +266,8 @@ void Inbox::advance_stream(const std::string& stream) {
 // The schedule, and this class after a restart, take the stream's order from submission_index.
 void Inbox::order_pull(CustodyEntry& entry, std::uint64_t ticket_number) {
   OBT_CHECK(is_open_pull(entry) && awaits_ticket(*entry.manifest));
+  if (entry.manifest->ticket->previous_request)
+    tickets_.set_last_turn_index(entry.manifest->stream, entry.submission_index);
   const CustodyEntry* predecessor = queue_.find_last_ordered(entry.manifest->stream);
   if (predecessor != nullptr && predecessor->submission_index >= entry.submission_index)
     registry_.move_to_end(entry);
@@ -392,8 +396,32 @@ StalledPullList Inbox::select_stalled_pulls() {
   return list;
 }
 
-bool Inbox::is_next_request(const CustodyEntry& entry) const {
-  return queue_.find_first_unordered(entry.manifest->stream) == &entry;
+// A request of this process is newer than any of another disk, whose process has ended. An earlier process
+// may have run before or after that disk was in use.
+bool Inbox::confirm_position(CustodyEntry& entry, const std::optional<TransferId>& last_request) {
+  const std::string stream = entry.manifest->stream;
+  if (queue_.find_first_unordered(stream) != &entry) return false;
+  const CustodyEntry* last_entry = last_request ? find_open_pull(*last_request, stream) : nullptr;
+  if (last_request && last_entry == nullptr && !has_outcome(*last_request))
+    tickets_.set_foreign_request(stream, last_request);
+  const bool is_foreign = last_request && last_request == tickets_.find_foreign_request(stream);
+  const bool is_last_request_later = last_entry != nullptr && awaits_ticket(*last_entry->manifest) &&
+                                     last_entry->manifest->ticket->previous_request;
+  if (last_entry == &entry || is_last_request_later ||
+      entry.submission_index < tickets_.get_last_turn_index(stream)) {
+    refuse_pull(entry, explain_unproven_position(
+                           "the store has lost its ticket, and a later pull of its stream has one"));
+  } else if (is_foreign && entry.manifest->ticket->boot_id != boot_id_) {
+    refuse_pull(entry, explain_unproven_position(fmt::format(
+                           "it was accepted before this node's last restart, and may be older than pull {}, "
+                           "which this disk had lost",
+                           to_string(*last_request))));
+  } else {
+    if (is_foreign) tickets_.set_foreign_request(stream, std::nullopt);
+    return true;
+  }
+  advance_stream(stream);
+  return false;
 }
 
 bool Inbox::has_sent_request(const TransferId& id) const {

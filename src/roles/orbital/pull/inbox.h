@@ -38,8 +38,9 @@ class Inbox final : private PublisherClient {
   Reason explain_complete_pull(const CustodyEntry& entry) const;
   // The pulls that only the archive can continue. If there are too many, they take turns.
   StalledPullList select_stalled_pulls();
-  // Whether the pull awaits a ticket, and every earlier request of its stream has had its turn.
-  bool is_next_request(const CustodyEntry& entry) const;
+  // Returns whether the pull is its stream's first without a ticket, and provably newer than last_request,
+  // the stream's last request in the log. Refuses a first one without that proof.
+  bool confirm_position(CustodyEntry& entry, const std::optional<TransferId>& last_request);
   bool has_sent_request(const TransferId& id) const;  // False unless the pull is open.
   bool awaits_base(const CustodyEntry& entry) const { return bases_.awaits_supply(*entry.manifest); }
   InboxBases& get_bases() { return bases_; }

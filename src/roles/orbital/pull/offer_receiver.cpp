@@ -31,7 +31,6 @@ void OfferReceiver::handle_offers(const MessageOrigin& origin, const PullOfferLi
   std::vector<TransferId> new_ids;
   for (const PullOffer& offer : list.offers) {
     validate_manifest(offer.request);
-    if (!offer.requested_name.empty()) validate_object_name(offer.requested_name);
     if (offer.replacement) {
       Manifest replaced_request = offer.request;
       replaced_request.content = offer.replacement;
@@ -39,16 +38,19 @@ void OfferReceiver::handle_offers(const MessageOrigin& origin, const PullOfferLi
     }
     if (ledger_.find_entry(offer.request.id) == nullptr) new_ids.push_back(offer.request.id);
   }
-  catalog_.load_statuses(std::move(new_ids), [this, gateway = origin.node, offers = list.offers] {
-    for (const PullOffer& offer : offers) handle_offer(gateway, offer);
-  });
-  StalledPullList confirmations;
   for (const auto& [id, last_request] : list.last_requests) {
-    const CustodyEntry* entry = ledger_.find_entry(id);
-    if (entry != nullptr && inbox_.is_next_request(*entry))
-      confirmations.pulls.push_back({id, PullObstacle::kTicket, last_request});
+    if (last_request) new_ids.push_back(*last_request);
   }
-  if (!confirmations.pulls.empty()) router_.send_message(origin.node, confirmations);
+  catalog_.load_statuses(std::move(new_ids), [this, gateway = origin.node, list] {
+    for (const PullOffer& offer : list.offers) handle_offer(gateway, offer);
+    StalledPullList confirmations;
+    for (const auto& [id, last_request] : list.last_requests) {
+      CustodyEntry* entry = ledger_.find_entry(id);
+      if (entry != nullptr && inbox_.confirm_position(*entry, last_request))
+        confirmations.pulls.push_back({id, PullObstacle::kTicket, last_request});
+    }
+    if (!confirmations.pulls.empty()) router_.send_message(gateway, confirmations);
+  });
 }
 
 void OfferReceiver::handle_offer(NodeId gateway, const PullOffer& offer) {
