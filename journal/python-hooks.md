@@ -1,0 +1,78 @@
+# Hooks that commit a job's checkpoints
+
+## Problem
+
+`watch` inferred the end of a save from file times. With real frameworks it archived one rank of a DCP save as `latest`, and 1 of 10 checkpoints
+under fast rotation. Only the writer knows when a checkpoint is whole, so the writer must commit it, and users do not want to edit their jobs.
+
+## Getting into every process
+
+| Option | Result |
+|---|---|
+| Public callbacks | They need a change to the job. Trainer's `on_save` follows no barrier and misses the SIGTERM save; Lightning's runs before an asynchronous file exists. |
+| `runpy` in the launcher | It misses the ranks that Lightning or `multiprocessing` start, and DCP's writer process. Under `ddp_spawn`, rank 0 is such a process. |
+| A parent that waits for the job | `torchrun` and a terminal signal the process group, so a forwarded signal arrives twice. Lightning's handler runs a collective each time. |
+| `exec`, with a `sitecustomize` on `PYTHONPATH` | Chosen. Signals, `sys.argv`, `__main__` and tracebacks are the job's own, and every descendant has the hooks. |
+
+The first three were rejected by reading, not built. With `exec`, the final drain is an exit handler, which cannot set the exit status: Python ignores
+`SystemExit` there, and `os._exit()` drops the job's buffered files. It registers `_exit` with the C library instead, which runs after Python's finalization.
+
+A commit outlives a killed job, and DCP's writer process is terminated at exit. So a shell around `obt commit` logs its exit status, and the launcher and
+`restore()` read that log.
+
+## One protocol for all frameworks
+
+Each hook is the same `Save`: rank 0 prepares the path, all ranks write, all report which files they see as written, and rank 0 commits. That comparison
+finds separate disks for every framework, without parsing DCP's `.metadata`. The only collective is `all_gather_object`, because an asynchronous save runs
+beside the training loop, where `barrier()` could select NCCL. A save below an open save's path is part of it.
+
+What reading the frameworks changed:
+
+- A barrier in Trainer's SIGTERM save can deadlock. Each rank has its own timer and checks it at several points of a step, so one rank can wait in the save
+  while another waits for its gradients. The ranks now agree at each step's end, only if that option is on.
+- That save has `checkpoint-is-incomplete.txt` until after `_save_checkpoint()` returns, and `on_save` callbacks add files later still. Both delay the commit.
+- Jobs call `save_model()` on rank 0 alone, so its hook has no collective. It commits the children that the call changed, by copy.
+- A final model is `latest`, but cannot be resumed. A second stream would hide it from `obt get .../latest`, so it has a name prefix, which a pull
+  shows before its data arrives.
+- My first rule refused only DCP saves without rank 0. With `no_dist=True` on every rank, rank 0 then committed its part before another rank failed. Now a
+  DCP save needs all ranks, or `obt.checkpoint()`.
+
+Files that a job writes after `dcp.save()` returns cannot be known at the commit. Committing again at the next save would have no barrier, and would repeat
+every checkpoint that gets evaluation results. The hook names those files and the remedy.
+
+## Reused names: link, and copy only before an overwrite
+
+The starting design copied a reused name at each commit. Since the hook also runs before the save, it links instead, and replaces a file by a copy only if
+the outbox still holds it when the next save begins. If the directory has files that the save did not write, `obt commit` decides by the name.
+
+`benchmarks/hook_cost.py`: 4 GB of bf16 from two DCP ranks, four cores, ext4, a load average of about 60 from other work. Hook and push alternate.
+
+| Case | Hook, s | `obt push`, s | Ratio |
+|---|---|---|---|
+| New name | 0.038, 0.035, 0.049 | 4.41, 5.87, 5.22 | 0.9%, 0.6%, 0.9% |
+| Reused name | 0.050, 0.075, 0.056 | 5.30, 5.42, 4.76 | 1.0%, 1.4%, 1.2% |
+| Reused name, node down | 1.76, 3.84, 1.99 | 4.11, 5.67, 5.82 | 43%, 68%, 34% |
+
+The target is 10%. The last row misses it, and is what always copying would cost. Unlinking the old files would avoid that copy, but the hook cannot know
+which files the next save rewrites, and a crash would then leave the job without its own checkpoint. A save also waits for the previous commit's checksums;
+the benchmark leaves time for them, as a real interval does.
+
+## Restore
+
+The job's own directory is the fast source: a pull of 40 GB takes hours of uplink. It is used only if the commit succeeded and each committed file has its
+size, time and inode. Trainer's rotation can delete the last whole checkpoint before a slow rank has finished the next, so the archive is needed too.
+
+Ranks agree through a lock and a record in the outbox, not a collective: Lightning jobs call `restore()` before there is a process group, and a wait for a
+contact exceeds any collective's timeout. The next save compares the ranks' results, in case they do not share the outbox.
+
+`latest` is per satellite, and nothing yet orders two satellites' checkpoints. Asking only the local stream would silently restart a moved job from step 0.
+So an empty outbox asks for every satellite's `latest`, and refuses to choose among several. That costs a new job one contact, and a refused pull for each
+satellite. `--restore-from` applies once: evaluated at each launch, it would undo a restarted job's progress. The remaining gap is a job that returns to a
+satellite whose outbox has an older history. A selector that spans satellites would replace all of this.
+
+I expected the pull of a deleted sequence number to be refused, like an unknown one. It is `failed`, and blocks its stream until it is abandoned.
+
+## Not tested
+
+conda-forge has DeepSpeed only as a CUDA build for PyTorch 2.3, so it has no hook. Nothing here ran on a GPU or with NCCL. Trainer's own FSDP mode was not run;
+its test nests a DCP save in the same method.

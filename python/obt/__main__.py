@@ -1,0 +1,3 @@
+from .launcher import launch_job
+
+launch_job()

@@ -1,0 +1,87 @@
+"""Runs `obt commit`, one at a time, and holds the job only until the checkpoint is captured."""
+
+import subprocess
+import threading
+import uuid
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Literal
+
+from .client import ObtError, find_program, format_options, print_message
+from .files import Listing, list_files
+from .history import NewestCheckpoint, get_status_log_path, write_newest_checkpoint
+from .settings import get_settings
+
+# Starts the archived name of a save from which a job cannot resume. restore() skips those.
+WEIGHTS_ONLY_PREFIX = "weights-only-"
+
+# A shell logs the exit status, because the commit may outlive the job. $1 is the commit id, $2 the log.
+_LOG_STATUS_SCRIPT = 'id=$1 log=$2; shift 2; "$@"; status=$?; echo "$id $status" >> "$log"; exit $status'
+
+_lock = threading.RLock()
+_running_commit: subprocess.Popen[bytes] | None = None
+_last_checkpoint: NewestCheckpoint | None = None
+
+
+def start_commit(
+    path: Path,
+    files: Listing,
+    method: Literal["link", "copy"] | None = None,
+    is_weights_only: bool = False,
+    members: Sequence[str] = (),
+) -> None:
+    """Returns once the job may delete `path`. With method=None, `obt commit` chooses by the name."""
+    global _running_commit, _last_checkpoint
+    settings = get_settings()
+    commit_id = uuid.uuid4().hex
+    command = ["/bin/sh", "-c", _LOG_STATUS_SCRIPT, "sh", commit_id, str(get_status_log_path())]
+    command += [find_program(), "commit", str(path), *(f"--member={member}" for member in members)]
+    command += format_options(
+        outbox=settings.outbox,
+        name=WEIGHTS_ONLY_PREFIX + path.name if is_weights_only else None,
+        link=method == "link",
+        copy=method == "copy",
+        keep_latest=settings.keep_latest,
+        limit=settings.limit,
+        json=True,
+    )
+    with _lock:
+        wait_for_commit()
+        if not is_weights_only:
+            _last_checkpoint = NewestCheckpoint(path, files, settings.node, commit_id)
+            write_newest_checkpoint(_last_checkpoint)
+        # The new session keeps a signal to the job's process group from ending the commit.
+        process = subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, start_new_session=True
+        )
+        _running_commit = process
+        assert process.stdout is not None
+        with process.stdout:
+            if not process.stdout.readline():
+                raise ObtError(
+                    f"cannot commit {path}: obt commit exited with status {process.wait()}, "
+                    "and has printed the cause"
+                )
+
+
+def wait_for_commit() -> None:
+    """Waits for this process's last commit. A failure is in the status log, and ends no training."""
+    global _running_commit, _last_checkpoint
+    with _lock:
+        if _running_commit:
+            _running_commit.wait()
+        if _last_checkpoint:
+            path = _last_checkpoint.path
+            if late_names := sorted(list_files(path).keys() - _last_checkpoint.files.keys()):
+                print_message(
+                    f"the archive lacks {', '.join(late_names)}, which the job added to {path} after its "
+                    "commit; to include them, write the whole checkpoint inside `with obt.checkpoint(path):`"
+                )
+        _running_commit = _last_checkpoint = None
+
+
+def log_failed_commit(error: Exception) -> None:
+    """Reports an error that has no caller to receive it, so that the launcher exits with status 1."""
+    print_message(str(error))
+    with get_status_log_path().open("a") as log:
+        log.write(f"{uuid.uuid4().hex} 1\n")

@@ -1,0 +1,77 @@
+"""Drains the outbox while the job runs, and before it exits."""
+
+import atexit
+import ctypes
+import os
+import shlex
+import subprocess
+import sys
+import threading
+
+from .client import print_message
+from .history import read_commit_statuses
+from .saves import wait_for_previous_save
+from .settings import get_settings
+
+_RESTART_DELAY_S = 5
+
+
+class Drainer:
+    """Keeps `obt watch --outbox --until-eof` running. If the job is killed, that program finishes alone."""
+
+    def __init__(self) -> None:
+        self._earlier_commit_ids = read_commit_statuses().keys()
+        self._read_end, write_end = os.pipe()
+        self._pipe = open(write_end, "wb", buffering=0)
+        self._is_job_finished = threading.Event()
+        self._status = 1
+        self._thread = threading.Thread(target=self._run_program, name="obt-drainer", daemon=True)
+
+    def start(self) -> None:
+        # A forked worker must not keep the pipe open, or the program would never see its end.
+        os.register_at_fork(after_in_child=self._pipe.close)
+        # Exit handlers run in reverse order and after all threads are joined, so this follows every save.
+        atexit.register(self._finish_job)
+        self._thread.start()
+
+    def _run_program(self) -> None:
+        settings = get_settings()
+        command = settings.build_drain_command(until_eof=True, timeout=settings.timeout)
+        while True:
+            self._status = subprocess.call(command, stdin=self._read_end, stdout=2, start_new_session=True)
+            if self._is_job_finished.is_set():
+                return
+            print_message(f"obt watch has exited with status {self._status}; restarting it")
+            self._is_job_finished.wait(_RESTART_DELAY_S)
+
+    def _finish_job(self) -> None:
+        if self._pipe.closed:  # This is a forked worker.
+            return
+        settings = get_settings()
+        wait_for_previous_save()
+        self._is_job_finished.set()
+        self._pipe.close()
+        self._thread.join()
+        statuses = [
+            status
+            for commit_id, status in read_commit_statuses().items()
+            if commit_id not in self._earlier_commit_ids
+        ]
+        if not statuses and not hasattr(sys, "last_value"):  # An uncaught exception sets that.
+            print_message(
+                "the job has committed no checkpoint; "
+                "if it saves without Trainer, Lightning or DCP, add `with obt.checkpoint(path):`"
+            )
+        if failure_count := len(statuses) - statuses.count("0"):
+            print_message(f"{failure_count} of the job's {len(statuses)} commits have failed")
+        if self._status != 0:
+            command = shlex.join(settings.build_drain_command(once=True))
+            print_message(f"{settings.outbox} is not drained; the next launch continues, or run: {command}")
+        if failure_count or self._status != 0:
+            _set_exit_status(max(self._status, 1))
+
+
+def _set_exit_status(status: int) -> None:
+    """Python ignores SystemExit in an exit handler, and os._exit() would not flush the job's open files."""
+    libc = ctypes.CDLL(None)
+    libc["__cxa_atexit"](libc["_exit"], ctypes.c_void_p(status), None)

@@ -1,0 +1,149 @@
+"""Real two-rank jobs under the launcher. In each, one rank is slow and rotation keeps one checkpoint."""
+
+import re
+import shutil
+
+import pytest
+from job_support import FRAMEWORK_PYTHON, JOBS, hash_files, requires_frameworks
+from lab_support import REPOSITORY, find_free_port
+
+pytestmark = requires_frameworks
+
+STEPS = (2, 4, 6, 8)
+
+
+def parse_result(output):
+    """Returns the hash of the final weights, and the number of steps that the launch has run."""
+    weights, step_count = re.search(r"RESULT weights=(\w+) step_count=(\d+)", output).groups()
+    return weights, int(step_count)
+
+
+def assert_steps_archived(fleet, steps, node="sat-01"):
+    """The stream's checkpoints are those steps, each once, with the files that the job had after the save."""
+    paths = [path for path in fleet.list_archive(node) if not path.name.startswith("weights-only-")]
+    expected_paths = [fleet.get_job_directory(node) / "expected" / str(step) for step in steps]
+    assert list(map(hash_files, paths)) == list(map(hash_files, expected_paths))
+
+
+def start_lightning(fleet, variant, *options, **arguments):
+    """Lightning starts the second rank itself."""
+    command = [FRAMEWORK_PYTHON, "-m", "obt", "--stream", "run", *options, JOBS / "lightning_job.py"]
+    return fleet.start_program(*command, VARIANT=variant, **arguments)
+
+
+@pytest.mark.parametrize(
+    ("script", "variant"),
+    [("trainer_job.py", ""), ("lightning_job.py", ""), ("fsdp_job.py", "async")],
+    ids=["trainer", "lightning", "fsdp"],
+)
+def test_killed_job_resumes_on_another_satellite_with_the_same_weights(fleet, script, variant):
+    options = ("--restore-from", "none", "--timeout", "0")
+    uninterrupted_job = fleet.start_ranks(script, *options, stream="other", node="sat-03", VARIANT=variant)
+    fleet.kill_node("sat-01")
+    fleet.start_ranks(script, *options, VARIANT=variant, KILL_STEP=6).wait(expected_status=None)
+    shutil.rmtree(fleet.get_job_directory() / "output")
+    fleet.restart_node("sat-01")
+    fleet.drain_outbox()
+    assert_steps_archived(fleet, (2, 4))
+    fleet.kill_node("sat-01")
+
+    resumed_output = fleet.start_ranks(script, node="sat-02", VARIANT=variant).wait()
+
+    expected_weights, step_count = parse_result(uninterrupted_job.wait())
+    assert step_count == 8
+    assert parse_result(resumed_output) == (expected_weights, 4)
+    restored_paths = re.findall(r"obt: resuming from (\S+)", resumed_output)
+    assert len(restored_paths) == 2 and len(set(restored_paths)) == 1
+    assert_steps_archived(fleet, (6, 8), "sat-02")
+
+
+def test_trainer_commits_sigterm_checkpoint_and_final_model(fleet):
+    fleet.kill_node("sat-01")
+    job = fleet.start_ranks("trainer_job.py", "--restore-from", "none", SIGTERM_STEP=3)
+    job.wait_for_output("RESULT")
+    fleet.restart_node("sat-01")
+    assert parse_result(job.wait())[1] == 3
+
+    _, sigterm_checkpoint, model = fleet.list_archive()
+    output_directory = fleet.get_job_directory() / "output"
+    assert hash_files(sigterm_checkpoint) == hash_files(output_directory / "checkpoint-3")
+    assert {"rng_state_0.pth", "rng_state_1.pth"} <= hash_files(sigterm_checkpoint).keys()
+    assert model.name == "weights-only-output"
+    expected_names = ["config.json", "generation_config.json", "model.safetensors", "training_args.bin"]
+    assert sorted(hash_files(model)) == expected_names
+    assert "LlamaForCausalLM" in (model / "config.json").read_text()
+
+
+@pytest.mark.parametrize(
+    ("variant", "expected_names"),
+    [
+        ("async", [f"step={step}.ckpt" for step in STEPS]),
+        ("async only_last spawn standalone", ["last.ckpt"] * 4),
+        ("sharded export", [f"step={step}.ckpt" for step in STEPS] + ["weights-only-final.ckpt"]),
+    ],
+    ids=["async", "overwritten_in_spawned_rank", "nested_dcp"],
+)
+def test_lightning_commits_each_step_once(fleet, variant, expected_names):
+    fleet.kill_node("sat-01")
+    job = start_lightning(fleet, variant, "--restore-from", "none")
+    job.wait_for_output("RESULT")
+    fleet.restart_node("sat-01")
+    job.wait()
+    assert fleet.list_archived_names() == expected_names
+    assert_steps_archived(fleet, STEPS)
+
+
+def test_lightning_commits_sigterm_checkpoint(fleet):
+    start_lightning(fleet, "sigterm", "--restore-from", "none").wait()
+    assert_steps_archived(fleet, (2, 3))
+
+
+@pytest.mark.parametrize("variant", ["reused", "async process", "reused no_collectives"])
+def test_dcp_commits_each_step_once(fleet, variant):
+    fleet.kill_node("sat-01")
+    job = fleet.start_ranks("fsdp_job.py", "--restore-from", "none", VARIANT=variant)
+    job.wait_for_output("RESULT")
+    fleet.restart_node("sat-01")
+    job.wait()
+    assert_steps_archived(fleet, STEPS)
+
+
+def test_part_of_a_checkpoint_is_never_committed(fleet):
+    output = fleet.start_ranks("partial_saves_job.py").wait()
+
+    for case in "separate_disks", "separate_disks_async", "separate_disks_nested":
+        for rank in 0, 1:
+            assert re.search(f"ERROR {case} rank={rank}: .*__1_0.distcp to a disk", output), output
+    assert len(re.findall("ERROR (one_rank|subgroup) .* saved by 1 of the job's 2 ranks", output)) == 4
+    assert fleet.list_archived_names() == ["step-5", "step-6.ckpt", "step-7"]
+    files = hash_files(fleet.list_archive()[0])
+    assert files == hash_files(fleet.get_job_directory() / "step-5")
+    assert {"rank1.txt", "model/.metadata", "loader1/.metadata"} <= files.keys()
+
+
+def test_ranks_with_different_restores_commit_nothing(fleet):
+    """The ranks have separate outboxes, and only that of rank 0 has a history."""
+    source = """
+        import torch.distributed as dist
+        dist.init_process_group("gloo")
+        obt.restore()
+        with obt.checkpoint("step-2"):
+            pathlib.Path("step-2").write_text("2")
+    """
+    first_save = "obt.restore()\nwith obt.checkpoint('step-1'): pathlib.Path('step-1').write_text('1')"
+    fleet.start_script(first_save, "--restore-from=none", "--outbox=outbox0").wait()
+    variables = {"python": FRAMEWORK_PYTHON, "WORLD_SIZE": 2, "MASTER_PORT": find_free_port()}
+    jobs = [
+        fleet.start_script(source, "--restore-from=none", f"--outbox=outbox{rank}", RANK=rank, **variables)
+        for rank in (0, 1)
+    ]
+    for job in jobs:
+        assert "different checkpoints to the ranks" in job.wait(expected_status=1)
+    assert fleet.list_archived_names() == ["step-1"]
+
+
+def test_example_archives_its_checkpoints_and_resumes(fleet):
+    example = REPOSITORY / "examples" / "training" / "train.py"
+    fleet.start_ranks(example).wait()
+    assert "resuming from" in fleet.start_ranks(example).wait()
+    assert fleet.list_archived_names() == ["step-100", "step-200", "step-300"]

@@ -1,0 +1,360 @@
+"""The launcher, commits and restores, with jobs that need no framework."""
+
+import re
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+from job_support import hash_files
+from lab_support import wait_until
+
+# Defines save(), which writes a directory through obt.checkpoint().
+SAVE = """
+        def save(name, text=None):
+            with obt.checkpoint(name):
+                os.makedirs(name, exist_ok=True)
+                pathlib.Path(name, "weights").write_text(text or name)
+"""
+PRINT_RESTORED = """
+        path = obt.restore()
+        print("RESTORED", path and pathlib.Path(path, "weights").read_text())
+"""
+
+
+def read_archived_weights(fleet, node="sat-01"):
+    return [(path / "weights").read_text() for path in fleet.list_archive(node)]
+
+
+def restore_weights(fleet, *options, **arguments):
+    return re.search("RESTORED (.*)", fleet.start_script(PRINT_RESTORED, *options, **arguments).wait())[1]
+
+
+def save_checkpoints(fleet, *names, options=(), **arguments):
+    fleet.start_script(f"{SAVE}\n        for name in {names}: save(name)", *options, **arguments).wait()
+
+
+def test_job_keeps_its_arguments_path_and_exit_status(fleet):
+    directory = fleet.get_job_directory()
+    (directory / "source").mkdir()
+    source = "import sys\nprint(__name__, sys.argv[1:], sys.path[0], sys.flags.optimize)\nsys.exit(7)"
+    (directory / "source" / "train.py").write_text(source)
+    launcher = [sys.executable, "-O", "-m", "obt", "--stream", "run"]
+    arguments = ["--stream", "a b", "--", "-m", "--help"]
+
+    output = fleet.start_program(*launcher, "source/train.py", *arguments).wait(expected_status=7)
+    assert f"__main__ {arguments} {directory / 'source'} 1" in output
+    assert "the job has committed no checkpoint" in output
+    output = fleet.start_program(*launcher, "-m", "source.train", *arguments).wait(expected_status=7)
+    assert f"__main__ {arguments} {directory} 1" in output
+
+
+def test_installed_sitecustomize_still_runs(fleet, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text("import builtins\nbuiltins.site_value = 'customized'")
+    search_path = f"{Path(__file__).parents[2] / 'python'}:{tmp_path}"
+    assert "customized" in fleet.start_script("print(site_value)", PYTHONPATH=search_path).wait()
+
+
+@pytest.mark.parametrize(
+    ("options", "variables", "expected_message"),
+    [
+        (["--stream", "a/b"], {}, "a/b"),
+        (["--node", "sat-99"], {}, "sat-99"),
+        (["--node", "archive-1"], {}, "archive-1"),
+        (["--cluster", "missing.toml"], {}, "missing.toml"),
+        (["--keep-latest", "many"], {}, "--keep-latest"),
+        (["--limit", "large"], {}, "large"),
+        (["--timeout", "soon"], {}, "soon"),
+        (["--outbox", ".."], {}, "is no outbox"),
+        ([], {"OBT_NODE": ""}, "--node"),
+        ([], {"OBT_BINARY": "missing-program"}, "put obt on PATH"),
+    ],
+)
+def test_wrong_option_fails_before_the_job_starts(fleet, options, variables, expected_message):
+    output = fleet.start_script("print('STARTED')", *options, **variables).wait(expected_status=None)
+    assert expected_message in output
+    assert "STARTED" not in output and "Traceback" not in output
+
+
+@pytest.mark.parametrize(
+    ("module", "source", "expected_message"),
+    [
+        (
+            "transformers.trainer",
+            "class Trainer:\n def _get_output_dir(self, trial): pass",
+            "_save_checkpoint",
+        ),
+        ("pytorch_lightning.trainer.trainer", "class Trainer:\n def save_checkpoint(self): pass", "filepath"),
+        ("torch.distributed.checkpoint.state_dict_saver", "", "_save_state_dict"),
+    ],
+    ids=["trainer", "lightning", "dcp"],
+)
+def test_framework_without_the_hook_fails_at_import(fleet, tmp_path, module, source, expected_message):
+    path = tmp_path / (module.replace(".", "/") + ".py")
+    path.parent.mkdir(parents=True)
+    path.write_text(source)
+    package = module.partition(".")[0]
+    (tmp_path / package / "__init__.py").write_text("__version__ = '99.0'")
+
+    job = fleet.start_script(f"assert {package!r} not in sys.modules\nimport {module}")
+
+    assert re.search(f"{package} 99.0 is not supported.*{expected_message}", job.wait(expected_status=1))
+
+
+def test_override_that_replaces_the_trainers_save_is_committed(fleet, tmp_path):
+    (tmp_path / "transformers").mkdir()
+    (tmp_path / "transformers" / "trainer.py").write_text(
+        "class Trainer:\n"
+        " def _get_output_dir(self, trial): return '.'\n"
+        " def _save_checkpoint(self, model, trial): pass\n"
+        " def _maybe_log_save_evaluate(self): self._save_checkpoint(None, None)\n"
+        " def save_model(self, output_dir, _internal_call): pass\n"
+    )
+    source = """
+        from types import SimpleNamespace
+        from transformers.trainer import Trainer
+        class AdapterTrainer(Trainer):
+            args, state = SimpleNamespace(world_size=1), SimpleNamespace(global_step=5)
+            def _save_checkpoint(self, model, trial, metrics=None):
+                os.mkdir("checkpoint-5"); pathlib.Path("checkpoint-5/weights").write_text("adapter")
+        AdapterTrainer()._maybe_log_save_evaluate()
+    """
+    fleet.start_script(source).wait()
+    assert read_archived_weights(fleet) == ["adapter"]
+
+
+def test_reused_and_deleted_checkpoints_survive_a_stopped_node(fleet):
+    fleet.kill_node("sat-01")
+    job = fleet.start_script(
+        SAVE
+        + """
+        for step in range(3):
+            save("slot0", f"slot {step}")
+            save(f"step-{step}")
+            shutil.rmtree(f"step-{step}")
+        print("FINISHED")
+        """
+    )
+    job.wait_for_output("FINISHED")
+    fleet.restart_node("sat-01")
+    job.wait()
+    assert read_archived_weights(fleet) == ["slot 0", "step-0", "slot 1", "step-1", "slot 2", "step-2"]
+
+
+def test_hook_links_a_reused_name_instead_of_copying_it(fleet):
+    fleet.kill_node("sat-01")
+    job = fleet.start_script(SAVE + "\n        save('last', '1'); save('last', '2')", "--timeout=0")
+    job.wait(expected_status=1)
+    assert (fleet.get_job_directory() / "last" / "weights").stat().st_nlink == 2
+
+
+def test_undrained_outbox_fails_the_job_and_the_next_launch_drains_it(fleet):
+    fleet.kill_node("sat-01")
+    source = SAVE + "\n        save('step-1')\n        log = open('log', 'w'); log.write('buffered')"
+    output = fleet.start_script(source, "--timeout=0").wait(expected_status=1)
+    assert "is not drained" in output
+    assert (fleet.get_job_directory() / "log").read_text() == "buffered"
+    fleet.start_script(SAVE + "\n        save('step-2')", "--timeout=0").wait(expected_status=1)
+
+    fleet.restart_node("sat-01")
+    fleet.start_script("").wait()
+    assert read_archived_weights(fleet) == ["step-1", "step-2"]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM], ids=lambda number: number.name)
+def test_signal_to_the_process_group_ends_neither_commit_nor_drainer(fleet, signal_number):
+    source = SAVE + f"\n        save('step-1', 'x' * 20_000_000); os.killpg(0, {int(signal_number)})"
+    fleet.start_script(source).wait(expected_status=-signal_number)
+    assert wait_until(lambda: fleet.list_archived_names()) == ["step-1"]
+
+
+def test_workers_commit_and_do_not_block_the_exit(fleet):
+    source = (
+        SAVE
+        + """
+        import multiprocessing, time
+        if __name__ == "__main__":
+            for method in "spawn", "fork":
+                worker = multiprocessing.get_context(method).Process(target=save, args=[f"{method}-1"])
+                worker.start()
+                worker.join()
+            if os.fork() == 0:  # It outlives the job.
+                while not os.path.exists("stop"):
+                    time.sleep(0.05)
+        """
+    )
+    try:
+        assert "committed no checkpoint" not in fleet.start_script(source).wait()
+    finally:
+        (fleet.get_job_directory() / "stop").touch()
+    assert fleet.list_archived_names() == ["spawn-1", "fork-1"]
+
+
+def test_killed_drainer_is_restarted(fleet):
+    source = (
+        SAVE
+        + """
+        import time
+        def list_children():
+            paths = pathlib.Path("/proc/self/task").glob("*/children")
+            return "".join(path.read_text() for path in paths).split()
+        while not list_children():
+            time.sleep(0.05)
+        os.kill(int(list_children()[0]), 9)
+        save("step-1")
+        while not os.path.exists("stop"):
+            time.sleep(0.05)
+        """
+    )
+    job = fleet.start_script(source)
+    assert wait_until(lambda: fleet.list_archived_names()) == ["step-1"]
+    (job.directory / "stop").touch()
+    job.wait()
+
+
+def test_failed_or_empty_save_commits_nothing(fleet):
+    source = """
+        try:
+            with obt.checkpoint("step-1"):
+                pathlib.Path("step-1").write_text("partial")
+                raise OSError("disk full")
+        except OSError:
+            pass
+        with obt.checkpoint("step-1"):
+            pass
+    """
+    assert "without writing a file there" in fleet.start_script(source).wait(expected_status=1)
+    assert fleet.list_archive() == []
+
+
+def test_failed_commit_fails_a_job_that_ignores_the_error(fleet):
+    source = """
+        try:
+            obt.commit("missing-1")
+        except obt.ObtError as error:
+            print("CAUGHT", error)
+    """
+    output = fleet.start_script(source).wait(expected_status=1)
+    assert "CAUGHT cannot commit" in output and "1 of the job's 1 commits have failed" in output
+
+
+@pytest.mark.parametrize(
+    ("source", "variables", "expected_message"),
+    [
+        ("obt.commit('s3://bucket/step-1')", {}, "is a URL"),
+        ("obt.commit('step-1')", {"RANK": 1}, "was called on rank 1"),
+        ("with obt.checkpoint('step-1'): pass", {"RANK": 1}, "without rank 0"),
+        ("obt.checkpoint('step-1')", {"WORLD_SIZE": 2}, "without torch.distributed"),
+    ],
+)
+def test_unsafe_commit_is_refused(fleet, source, variables, expected_message):
+    assert expected_message in fleet.start_script(source, **variables).wait(expected_status=1)
+
+
+def test_file_added_after_the_commit_is_named(fleet):
+    source = SAVE + "\n        save('step-1'); pathlib.Path('step-1/late.json').touch()"
+    assert "the archive lacks late.json" in fleet.start_script(source).wait()
+
+
+def test_restore_of_an_intact_checkpoint_needs_no_node(fleet):
+    save_checkpoints(fleet, "step-1", "step-2")
+    fleet.kill_node("sat-01")
+    assert restore_weights(fleet) == "step-2"
+
+
+@pytest.mark.parametrize("damage", ["overwritten", "deleted", "truncated_record"])
+def test_restore_waits_for_the_push_of_a_checkpoint_that_is_gone(fleet, damage):
+    save_checkpoints(fleet, "step-1")
+    fleet.list_archive()
+    fleet.kill_node("sat-01")
+    fleet.start_script(SAVE + "\n        save('step-2')", "--timeout=0").wait(expected_status=1)
+    directory = fleet.get_job_directory()
+    if damage == "overwritten":
+        source = "with obt.checkpoint('step-2'): open('step-2/weights', 'w').write('step-3'); os._exit(9)"
+        fleet.start_script(source, "--timeout=0").wait(expected_status=9)
+    elif damage == "deleted":
+        (directory / "step-2" / "weights").unlink()
+    else:
+        (directory / ".obt/sat-01/run/.job/newest.json").write_text("")
+    fleet.restart_node("sat-01")
+    assert restore_weights(fleet) == "step-2"
+
+
+def test_restore_of_a_new_job_returns_none_but_a_later_launch_asks_again(fleet):
+    assert restore_weights(fleet, node="sat-02") == "None"
+    save_checkpoints(fleet, "step-1")
+    fleet.list_archive()
+    assert restore_weights(fleet, node="sat-02") == "step-1"
+
+
+def test_ranks_agree_that_there_is_no_checkpoint(fleet):
+    source = PRINT_RESTORED + "        import signal; signal.pause()"
+    fleet.start_script(source, node="sat-02").wait_for_output("RESTORED None")
+    save_checkpoints(fleet, "step-1")
+    fleet.list_archive()
+    assert restore_weights(fleet, node="sat-02", RANK=1) == "None"
+
+
+def test_restore_skips_weights_and_deleted_files(fleet):
+    source = """
+        save("step-1"); save("step-2")
+        os.mkdir("final"); pathlib.Path("final/weights").write_text("final")
+        obt.commit("final", weights_only=True)
+    """
+    fleet.start_script(SAVE + source).wait()
+    assert fleet.list_archived_names() == ["step-1", "step-2", "weights-only-final"]
+    assert restore_weights(fleet) == "step-2"
+    fleet.run_command("archive-1", "rm", "sat-01/run/2")
+    assert restore_weights(fleet, node="sat-02") == "step-1"
+    assert [file["name"][-6:] for file in fleet.run_json("sat-02", "ls")["files"]] == ["step-1"]
+
+
+def test_restore_never_guesses_between_satellites(fleet):
+    save_checkpoints(fleet, "step-1")
+    save_checkpoints(fleet, "step-2", node="sat-02")
+    fleet.list_archive(), fleet.list_archive("sat-02")
+
+    output = fleet.start_script(PRINT_RESTORED, node="sat-03").wait(expected_status=1)
+    assert re.search("sat-01/run/00000001/step-1, .*sat-02/run/00000001/step-2.*--restore-from", output)
+    job = fleet.start_script(PRINT_RESTORED, "--restore-from=sat-03", node="sat-03")
+    assert "no checkpoint in sat-03/run" in job.wait(expected_status=1)
+    assert restore_weights(fleet, "--restore-from=sat-02", node="sat-03") == "step-2"
+    # The job returns to a satellite that has an older history.
+    assert restore_weights(fleet, "--restore-from=sat-02") == "step-2"
+
+
+@pytest.mark.parametrize("source_node", ["sat-01", "none"])
+def test_restart_with_the_same_source_keeps_the_progress(fleet, source_node):
+    save_checkpoints(fleet, "step-1")
+    fleet.list_archive()
+    option = f"--restore-from={source_node}"
+    assert restore_weights(fleet, option, node="sat-02") == ("None" if source_node == "none" else "step-1")
+    save_checkpoints(fleet, "step-2", node="sat-02")
+    assert restore_weights(fleet, option, node="sat-02") == "step-2"
+
+
+def test_restore_continues_the_pull_of_a_killed_launch(fleet):
+    source = "with obt.checkpoint('step-1'): pathlib.Path('step-1').write_bytes(os.urandom(60_000_000))"
+    fleet.start_script(source).wait()
+    (archived_path,) = fleet.list_archive()
+    first_job = fleet.start_script("obt.restore()", node="sat-02")
+    first_job.wait_for_output("shows its progress")
+    first_job.process.kill()
+
+    output = fleet.start_script("obt.restore()", node="sat-02").wait()
+
+    pull_id = re.search(r"obt status (\w+)", first_job.read_output())[1]
+    assert pull_id in output
+    assert hash_files(Path(re.search(r"resuming from (\S+)", output)[1])) == hash_files(archived_path)
+
+
+def test_job_works_with_a_restricted_token(fleet):
+    tokens = {
+        node: fleet.run_command(
+            node, "token", "create", "job", "--role", "submit", "--stream-prefix", "run"
+        ).stdout.strip()
+        for node in ("sat-01", "sat-02")
+    }
+    save_checkpoints(fleet, "step-1", OBT_TOKEN=tokens["sat-01"])
+    fleet.list_archive()
+    assert restore_weights(fleet, node="sat-02", OBT_TOKEN=tokens["sat-02"]) == "step-1"
