@@ -264,7 +264,7 @@ paths:
         - $ref: "#/components/parameters/node_filter"
         - $ref: "#/components/parameters/stream_filter"
         - {name: sequence, in: query, schema: {type: string}, description: "A number, or `latest`."}
-        - {name: state, in: query, schema: {type: string, enum: [visible, recovered, deleted], default: visible}}
+        - {name: state, in: query, schema: {type: string, enum: [visible, recovered, deleted, reappeared], default: visible}}
         - {name: name, in: query, schema: {type: string}}
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/before"

@@ -15,8 +15,9 @@ namespace {
 
 constexpr Duration kRefreshTimeout = 10s;
 
-enum class FileState { kVisible, kRecovered, kDeleted };
-constexpr std::array<std::string_view, 3> kFileStateNames = {"visible", "recovered", "deleted"};
+enum class ListedState { kVisible, kRecovered, kDeleted, kReappeared };
+constexpr std::array<std::string_view, 4> kListedStateNames = {"visible", "recovered", "deleted",
+                                                               "reappeared"};
 
 // The direction of the transfers that end at this node.
 Direction get_inbound_direction(const NodeConfig& node) {
@@ -71,16 +72,20 @@ std::function<void(const ByteSink&)> create_failed_push_reader(const ApiCall& ca
   };
 }
 
+ListedState parse_listed_state(const ApiCall& call) {
+  return call.query.contains("state")
+             ? parse_parameter(call.query, "state", parse_enum<ListedState, kListedStateNames>)
+             : ListedState::kVisible;
+}
+
 CatalogQuery parse_file_query(const ApiCall& call, bool frees_space = false) {
   const Direction direction = get_inbound_direction(call.node.get_self());
   call.wait_until_caught_up(frees_space);
   CatalogQuery query = call.get_page_query();
   query.direction = direction;
-  const FileState state = call.query.contains("state")
-                              ? parse_parameter(call.query, "state", parse_enum<FileState, kFileStateNames>)
-                              : FileState::kVisible;
-  query.states = {state == FileState::kRecovered ? TransferState::kRecovered : TransferState::kVisible};
-  query.is_deleted = state == FileState::kDeleted;
+  const ListedState state = parse_listed_state(call);
+  query.states = {state == ListedState::kRecovered ? TransferState::kRecovered : TransferState::kVisible};
+  query.is_deleted = state == ListedState::kDeleted;
   return query;
 }
 
@@ -175,8 +180,12 @@ HttpResponse list_files_with_retries(const ApiCall& call, int attempt_count) {
       if (query.sequence == 0 && call.query.contains("sequence"))
         throw Error(ErrorCode::kInvalidArgument, "sequence=0 is invalid: sequence numbers start at 1");
       if (store_error.empty()) store_error = refresh_catalog(call, query);
-      page = store_error.empty() ? call.get_published_files().list_files(query)
-                                 : FilePage{catalog.list_statuses(query)};
+      if (parse_listed_state(call) == ListedState::kReappeared) {
+        if (store_error.empty()) page = call.get_published_files().list_reappeared_files(query);
+      } else {
+        page = store_error.empty() ? call.get_published_files().list_files(query)
+                                   : FilePage{catalog.list_statuses(query)};
+      }
     }
   } catch (const Error&) {
     if (catalog.get_rebuild_count() == rebuild_count) throw;
@@ -315,14 +324,6 @@ HttpResponse prune_files(const ApiCall& call) {
   if (selects_vanished) {
     published_files.visit_vanished_files(query, delete_batch);
   } else {
-    published_files.visit_reappeared_files(query, [&](std::vector<TransferStatus> files) {
-      // Their deletion is recorded already. A removal that is denied must not add a record with each request.
-      std::erase_if(files, [&](const TransferStatus& file) {
-        return !is_dry_run && !deletion_error.run_step(
-                                  [&] { call.node.open_file_store()->remove_object(format_file_key(file)); });
-      });
-      if (!files.empty()) delete_batch(std::move(files));
-    });
     published_files.visit_expired_files(
         query, rule, delete_batch,
         {.check_cancellation = [&] { require_connection(call); }, .report_damage = report_damage});

@@ -99,17 +99,6 @@ def test_destination_with_unrelated_files_is_refused(cluster, tmp_path):
 
 
 @on_directory_store
-def test_prune_removes_files_that_a_plain_copy_brought_back(cluster, tmp_path):
-    for name in "ab":
-        cluster.publish_file(name)
-    shutil.copytree(cluster.store / "objects", tmp_path / "objects")
-    cluster.run_command("archive-1", "rm", "sat-01/s/1")
-    shutil.copytree(tmp_path / "objects", cluster.store / "objects", dirs_exist_ok=True)
-    assert cluster.run_json("archive-1", "prune", "--keep", 5)["file_count"] == 1
-    assert [path.name for path in cluster.store.glob("objects/*/*/*/*")] == ["b"]
-
-
-@on_directory_store
 def test_malformed_s3_url_is_not_taken_for_a_directory(cluster, tmp_path):
     working_directory = tmp_path / "working"
     working_directory.mkdir()

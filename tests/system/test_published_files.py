@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
 from archive_cluster import copy_path, remove_path
+from backup_support import copy_archive, list_names
 from command_support import get_token_header, open_connection, push_path, send_request, write_random_file
 from lab_support import wait_until
 
@@ -23,6 +24,29 @@ def download_content(cluster, transfer, **headers):
     headers |= get_token_header(cluster, "archive-1")
     target = f"/v1/transfers/{transfer['id']}/content"
     return send_request(open_connection(cluster, "archive-1"), "GET", target, headers=headers)
+
+
+@on_directory_store
+def test_only_rm_removes_a_deleted_file_that_was_copied_back(cluster, tmp_path):
+    transfers = [cluster.publish_file(name) for name in "abc"]
+    backup = tmp_path / "backup"
+    copy_archive(cluster, backup)
+    cluster.run_command("archive-1", "prune", "--keep", 1)
+    for key in ("objects/sat-01/s/00000001/a", "objects/sat-01/s/00000002/b"):
+        copy_path(backup / key, cluster.store / key)
+    for arguments in (["--keep", 100], ["--keep", 1], ["--vanished"]):
+        assert cluster.run_json("archive-1", "prune", *arguments)["file_count"] == 0
+    assert list_names(cluster.store) == ["a", "b", "c"]
+    assert cluster.list_files() == {3: "c"}
+    page = cluster.run_json("archive-1", "ls", "--state", "reappeared", "--limit", 1)
+    assert [file["name"] for file in page["files"]] == ["b"]
+    assert cluster.list_files("--state", "reappeared", "--before", page["next_before"]) == {1: "a"}
+    assert f"`obt rm {transfers[0]['id']}`" in cluster.run_command("archive-1", "verify").stderr
+
+    cluster.run_command("archive-1", "rm", transfers[0]["id"])
+    assert list_names(cluster.store) == ["b", "c"]
+    reappeared_files = cluster.run_json("archive-1", "verify")["reappeared_files"]
+    assert [file["id"] for file in reappeared_files] == [transfers[1]["id"]]
 
 
 def test_file_that_is_deleted_in_the_store_is_not_listed_or_served(cluster):

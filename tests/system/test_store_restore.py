@@ -222,7 +222,7 @@ def test_repeated_rm_makes_a_restated_deletion_final(cluster):
     cluster.run_command("archive-1", "rm", transfer["id"])
     saved_path.rename(path)
     cluster.run_command("archive-1", "prune", "--keep", 10)
-    assert not (path / "a").exists() and 1 not in cluster.list_files()
+    assert cluster.list_files("--state", "reappeared") == {1: "a"} and 1 not in cluster.list_files()
 
 
 def back_up_restated_deletion(cluster, backup):

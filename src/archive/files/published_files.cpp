@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "archive/files/catalog_indexer.h"
 #include "archive/files/deletion_record.h"
 #include "archive/files/restore_claims.h"
@@ -365,16 +367,20 @@ void PublishedFiles::visit_vanished_files(CatalogQuery query, const BatchVisitor
   visit_contradicted_files(std::move(query), visitor);
 }
 
-void PublishedFiles::visit_reappeared_files(CatalogQuery query, const BatchVisitor& visitor) const {
-  if (query.direction != Direction::kPush) return;  // A restored inbox uses its paths again.
+FilePage PublishedFiles::list_reappeared_files(CatalogQuery query) const {
+  FilePage page;
+  if (query.direction != Direction::kPush) return page;  // A restored inbox uses its paths again.
   query.is_deleted = true;
-  visit_contradicted_files(std::move(query), [&](std::vector<TransferStatus> files) {
-    std::erase_if(files, [this](const TransferStatus& file) {
-      return catalog_.read_deletion_state(file.id) != DeletionState::kFinal ||
-             !list_other_pushes_at_path(file).empty();
-    });
-    if (!files.empty()) visitor(std::move(files));
+  visit_contradicted_files(query, [&](std::vector<TransferStatus> files) {
+    for (TransferStatus& file : std::views::reverse(files)) {
+      if (!list_other_pushes_at_path(file).empty()) continue;
+      file.is_deleted = true;
+      page.is_truncated = page.statuses.size() == query.limit;
+      if (!page.is_truncated) page.statuses.push_back(std::move(file));
+    }
   });
+  std::ranges::reverse(page.statuses);
+  return page;
 }
 
 void PublishedFiles::visit_contradicted_files(CatalogQuery query, const BatchVisitor& visitor) const {

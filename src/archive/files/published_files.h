@@ -54,9 +54,8 @@ class PublishedFiles {
   std::optional<TransferStatus> find_push(const RestorePath& path) const;
   // Visits the files that are absent although no deletion is recorded.
   void visit_vanished_files(CatalogQuery query, const BatchVisitor& visitor) const;
-  // Visits the files that exist although their deletion is recorded, as after a restore from a plain copy.
-  // It omits those whose deletion is only restated, because revoke_restated_deletions() keeps them.
-  void visit_reappeared_files(CatalogQuery query, const BatchVisitor& visitor) const;
+  // The deleted pushes that have an object at their paths again, as after a restore from a plain copy.
+  FilePage list_reappeared_files(CatalogQuery query) const;
   // Unless rule.kept_count is 0, a push expires only after a newer one of its stream has passed
   // verify_file().
   void visit_expired_files(const CatalogQuery& query, const RetentionRule& rule, const BatchVisitor& visitor,

@@ -144,6 +144,22 @@ Json list_missing_files(ApiClient& client, QueryParameters query) {
   return files;
 }
 
+// Names the deleted files that have an object at their paths again, and returns their ids and paths.
+Json report_reappeared_files(ApiClient& client, QueryParameters query) {
+  Json files = Json::array();
+  if (query["sequence"] == "latest") return files;
+  query["state"] = "reappeared";
+  visit_pages(client, "/v1/files", query, [&](const Json& page) {
+    for (const Json& file : page["files"]) {
+      files.push_back({{"id", file["id"]}, {"path", file["path"]}});
+      fmt::print(stderr,
+                 "obt: {} was deleted and has reappeared, so it is not listed: `obt rm {}` removes it\n",
+                 file["path"].get<std::string>(), file["id"].get<std::string>());
+    }
+  });
+  return files;
+}
+
 // Verifies several files at a time, and calls handle_result(file, result) in the order of `files`.
 void verify_files(const ClientSession& session, const Json& files, int job_count,
                   const std::function<void(const Json&, const Json&)>& handle_result) {
@@ -180,6 +196,7 @@ ExitStatus run_verify(ClientSession& session, const FileOptions& options) {
     fmt::print("{}", format_table({{is_intact ? "OK" : "FAILED", format_selector(file), result["reason"]}}));
   };
   std::size_t absent_count = 0;
+  Json reappeared_files = Json::array();
   std::string warning;
   const auto verify_page = [&](const Json& page) {
     verify_files(session, page["files"], options.job_count, handle_result);
@@ -196,6 +213,7 @@ ExitStatus run_verify(ClientSession& session, const FileOptions& options) {
     if (session.node.role == Role::kArchive) {
       for (const Json& file : list_missing_files(session.client, query))
         handle_result(file, describe_absent_file(file, file["reason"]));
+      reappeared_files = report_reappeared_files(session.client, query);
       query["state"] = "recovered";
       if (query["sequence"].empty()) visit_pages(session.client, "/v1/files", query, verify_page);
     }
@@ -216,6 +234,7 @@ ExitStatus run_verify(ClientSession& session, const FileOptions& options) {
   session.print_result({{"verified_count", verified_count},
                         {"failed_count", failed_count},
                         {"absent_count", absent_count},
+                        {"reappeared_files", reappeared_files},
                         {"files", results}},
                        fmt::format("{} verified, {} failed{}\n", verified_count, failed_count,
                                    has_vanished_files ? fmt::format(", {} vanished", absent_count) : ""));
@@ -229,7 +248,7 @@ void register_ls(Command command) {
   command.add_option("--stream", &options.filters["stream"], "Only this stream");
   command.add_option("--name", &options.filters["name"], "Only files with this name");
   command.add_option("--state", &options.filters["state"], "Which files to list (default: visible)")
-      .set_choices({"visible", "recovered", "deleted"});
+      .set_choices({"visible", "recovered", "deleted", "reappeared"});
   command.add_option("--limit", &options.limit,
                      "The newest N files; 0 for all (default: 1000, or 10000 with --json)");
   command.add_option("--before", &options.filters["before"], "Continue a truncated listing")

@@ -162,7 +162,7 @@ TEST_F(SharedPathTest, DeletionOfOneIdKeepsAnotherPushWithEqualContent) {
   EXPECT_TRUE(is_deleted(duplicate));
   EXPECT_FALSE(is_deleted(stored));
   EXPECT_TRUE(has_stored_file());
-  files.visit_reappeared_files({.direction = Direction::kPush}, [](const auto&) { ADD_FAILURE(); });
+  EXPECT_TRUE(files.list_reappeared_files({.direction = Direction::kPush}).statuses.empty());
 }
 
 TEST_F(SharedPathTest, LastDeletionRemovesTheFileIfAnotherGatewayLoggedTheFirst) {
@@ -187,7 +187,7 @@ TEST_F(SharedPathTest, DeletedPushDoesNotReappearWithTheFileOfAnother) {
   files.delete_files({&lost, 1});
   store->create_record(format_file_key(stored), as_bytes("step 2"));
   add_statuses({stored});
-  files.visit_reappeared_files({.direction = Direction::kPush}, [](const auto&) { ADD_FAILURE(); });
+  EXPECT_TRUE(files.list_reappeared_files({.direction = Direction::kPush}).statuses.empty());
 }
 
 }  // namespace

@@ -68,10 +68,7 @@ struct RestatedDeletionTest : testing::Test {
   }
 
   std::size_t count_reappeared_files() const {
-    std::size_t file_count = 0;
-    gateway.files.visit_reappeared_files({.direction = Direction::kPush},
-                                         [&](const auto& files) { file_count += files.size(); });
-    return file_count;
+    return gateway.files.list_reappeared_files({.direction = Direction::kPush}).statuses.size();
   }
 
   const ClusterConfig cluster{.archive = {.store = "/store"}, .nodes = {{.name = "sat", .id = 1}}};
@@ -86,10 +83,9 @@ struct RestatedDeletionTest : testing::Test {
   std::uint64_t epoch = 0;
 };
 
-TEST_F(RestatedDeletionTest, ReturnedFileIsNotPrunedAndIsUndeletedAtEveryGateway) {
+TEST_F(RestatedDeletionTest, ReturnedFileIsUndeletedAtEveryGateway) {
   expect_state(DeletionState::kRestated);
   create_object(file);
-  EXPECT_EQ(count_reappeared_files(), 0u);
   Gateway(*this).files.revoke_restated_deletions({file.id}, epoch);
   expect_state(DeletionState::kNone);
 }
