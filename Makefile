@@ -14,7 +14,7 @@ export PATH := $(PATH):$(CURDIR)/$(TOOLS)/minio-server/bin:$(CURDIR)/$(TOOLS)/ru
 OLD_RELEASE := .cache/old-release
 
 CODE_DIRECTORIES := $(wildcard src python tests benchmarks examples experiments scripts)
-PYTHON_SOURCES = $(shell find $(filter-out tests,$(CODE_DIRECTORIES)) -name '*.py')
+PYTHON_SOURCES = $(shell find $(filter-out tests,$(CODE_DIRECTORIES)) -name '*.py' -not -path 'python/build/*')
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 900
 PYTEST := /usr/bin/python3 -m pytest -ra --dist loadfile --numprocesses $(shell expr \( $(JOBS) + 3 \) / 4)
 CONFIGURE_CLANG := cmake -S . -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_BUILD_TYPE=None
@@ -48,15 +48,17 @@ compare: all
 	@scripts/install-packages benchmark
 	benchmarks/compare_binaries.py "$(OLD_BINARY)"
 
-tools: $(TOOLS)/minio-server/bin
+# The tests of the Python package skip without the frameworks, which take 1.3 GB.
+tools: $(TOOLS)/minio-server/bin $(TOOLS)/frameworks/bin
 
 test-programs: configure
 	cmake --build build --parallel $(JOBS) --target obt unit_tests
 
-test: test-programs $(if $(shell command -v micromamba),tools)
+test: test-programs $(if $(shell command -v micromamba),$(TOOLS)/minio-server/bin)
 	@scripts/install-packages test
 	$(CTEST) --test-dir build
 	$(PYTEST) tests/system
+	$(PYTEST) --dist load tests/python
 	@command -v minio >/dev/null || echo "SKIPPED the S3 tests: they need minio, or micromamba to install it, on PATH."
 
 # The tests of rolling upgrades skip without it.
@@ -150,6 +152,9 @@ test-arm64: all arm64-test-programs
 
 clean:
 	rm -rf build build-*
+
+$(TOOLS)/frameworks/bin:
+	micromamba create --yes --quiet --prefix "$(CURDIR)/$(@D)" --channel conda-forge --file packaging/frameworks.txt
 
 $(TOOLS)/%/bin:
 	micromamba create --yes --quiet --prefix "$(CURDIR)/$(TOOLS)/$*" --channel conda-forge $*

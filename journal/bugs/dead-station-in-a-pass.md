@@ -4,7 +4,7 @@ Found by a model that killed a station 7 s into a pass.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| The satellite's ETA stayed inside that pass. | Silence was assumed to last as long again, which suits a late start. After a cutoff, the ETA slid for half of the remaining pass. | A pass whose contact has been closed for 2 s stops counting, unless its current row plans no link. A fade that long costs a wrong ETA until the contact reopens. |
+| The satellite's ETA stayed inside that pass. | Silence was assumed to last as long again, which suits a late start. After a cutoff, the ETA slid for half of the remaining pass. | A pass whose contact has been closed for 2 s stops counting, unless its current row plans no link. A fade that long costs a wrong ETA until the contact reopens. The first version dropped the whole rest, which for a standing contact of a day made every admitted deadline infeasible during a restart; it now drops 10 minutes. |
 | `next_pass` named the dead station. | It was read from the plan alone. | It omits what the ETA omits: that pass in orbit, and unreachable stations on a gateway. |
 | After the restart, the gateway's record had fewer bytes. | The station reported an open pass every second, and saved it every five. The record that it loaded replaced the gateway's newer one. | A record is reported only once it is durable. |
 

@@ -25,6 +25,7 @@ constexpr double kMaximumProbeRatio = 1.5;
 constexpr Duration kMinimumUnplannedDuration = 3s;
 constexpr Duration kMinimumRejectionDuration = 900ms;  // Writes under way fill a small station for moments.
 constexpr Duration kMaximumFadeDuration = 2s;  // After the contact has closed. A restart takes less too.
+constexpr double kCutoffSeconds = 600;  // The rest of any pass in low orbit, but not of a standing contact.
 constexpr double kMaximumBacklogSeconds = 365 * 86400.0;
 constexpr BitRate kDefaultBackhaul = BitRate::from_mbps(100'000);
 
@@ -233,8 +234,8 @@ double CapacityModel::estimate_remaining_silence(const Pass& pass) const {
   const bool is_cut_off = close_time > pass.start + kContactTimeout && row.uplink > BitRate{} &&
                           row.downlink > BitRate{} &&
                           now_ - std::max(close_time, row.start) >= kMaximumFadeDuration;
-  return is_cut_off ? to_offset(pass.end)
-                    : -to_offset(std::max({pass.start, close_time, observation_start_}));
+  const double silent_seconds = -to_offset(std::max({pass.start, close_time, observation_start_}));
+  return is_cut_off ? std::max(silent_seconds, kCutoffSeconds) : silent_seconds;
 }
 
 StationOutages CapacityModel::list_station_outages() const {
