@@ -16,3 +16,5 @@ their store, so overlapping copies are safe. A later version at the destination 
 
 **Tests.** `tests/system/test_shard_backup.py`, and `test_backup_of_the_release_is_continued` in `tests/system/test_shard_upgrade.py`.
 `test_damage_to_a_shard_is_reported_and_spares_its_backup` had required the deletion after `shards/` vanished, and now forbids it.
+
+**Since then.** [Gateways upgrade together](../store-migration.md), so the code and the tests for a gateway of an earlier release are gone.

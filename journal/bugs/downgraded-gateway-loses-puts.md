@@ -10,4 +10,4 @@ Found by the model that wrote [shard-versions.md](../shard-versions.md), after t
 
 **Cost.** Such a gateway serves nothing, pushes included, until it is upgraded again. Its problem calls the store foreign, and cannot name the cause.
 
-**Test.** `test_downgraded_gateway_confirms_no_put_that_is_lost` in `tests/system/test_shard_upgrade.py`.
+**Test.** `test_release_0_4_0_refuses_the_converted_store_and_backup` in `tests/system/test_store_migration.py`. [The start-up migration](../store-migration.md) now sets this fence.

@@ -13,3 +13,5 @@ first deletion after the upgrade removes those that 0.3.0 has not replaced with 
 
 **Tests.** `test_old_gateway_reads_a_foreign_tar_of_a_new_one` and `test_old_gateway_reads_a_foreign_tar_after_a_new_copy`
 in `tests/system/test_shard_upgrade.py`.
+
+**Since then.** [Gateways upgrade together](../store-migration.md), so the code and the tests for a gateway of an earlier release are gone.

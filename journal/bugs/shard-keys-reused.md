@@ -12,6 +12,7 @@ paused collector made a confirmed shard unreadable, absent, older or missing fro
 **Fix.** No such key is used twice: see [shard-versions.md](../shard-versions.md).
 
 **Cost.** A new layout, which release 0.3.0 cannot read, and slower puts and reads; that entry has the figures. Equal content is stored twice until
-the next collection. During a rolling upgrade the old faults remain possible, and upgraded gateways refuse to delete shards.
+the next collection. In 0.4.0 the old faults remained possible beside a gateway of 0.3.0. That ended with
+[mixed gateways](../store-migration.md).
 
-**Tests.** `tests/archive/shards/shard_fault_test.cpp`, which is seeded; `tests/system/test_shard_faults.py`; `tests/system/test_shard_upgrade.py`.
+**Tests.** `tests/archive/shards/shard_fault_test.cpp`, which is seeded; `tests/system/test_shard_faults.py`; `tests/system/test_store_migration.py`.

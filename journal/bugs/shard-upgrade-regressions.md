@@ -12,3 +12,5 @@ Found by the `uplink` tester, a model, in the first form of [shard-versions.md](
 **Cost.** During the upgrade, the listings of 0.3.0 gateways read every name. Nothing stops a 0.3.0 gateway that is started after the layout has changed.
 
 **Tests.** The last three in `tests/system/test_shard_upgrade.py`, and `DeletionFreesAFullDiskAndSparesPulledContent` in `tests/archive/shards/shard_disk_test.cpp`.
+
+**Since then.** [Gateways upgrade together](../store-migration.md), so the code and the tests for a gateway of an earlier release are gone.

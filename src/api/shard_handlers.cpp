@@ -1,9 +1,6 @@
 // Requests for the shards in an archive node's store.
-#include <thread>
-
 #include "api/handlers.h"
 #include "api/upload_permit.h"
-#include "archive/shards/legacy_shards.h"
 #include "archive/shards/shard_recompression.h"
 #include "format/manifest/restore_path.h"
 #include "roles/gateway/pull/deferred_shard_deletions.h"
@@ -12,7 +9,6 @@
 namespace obt {
 namespace {
 
-constexpr Duration kCollectorLockTimeout = 10min;
 constexpr std::size_t kShardsPerDeletion = 1000;
 
 JsonWriter describe_shard(const ShardEntry& shard) {
@@ -41,10 +37,6 @@ HttpResponse make_shard_listing(JsonWriter document, std::vector<ShardEntry> sha
 }
 
 ObjectStore& get_store(const ApiCall& call) { return *call.node.get_archive().get_object_store(); }
-
-std::vector<ShardEntry> list_prefixed_shards(const ApiCall& call, const std::string& prefix) {
-  return list_shards(get_store(call), prefix, call.node.read_cluster(list_gateway_names));
-}
 
 // Gives each shard the payload that a pull would get.
 std::vector<ShardEntry> select_payloads(ObjectStore& store, std::vector<ShardEntry> shards) {
@@ -111,12 +103,8 @@ HttpResponse list_deleted_shards(const ApiCall& call) {
 HttpResponse put_shard(const ApiCall& call) {
   ShardUpload upload{.object = get_required_parameter(call.query, "name"),
                      .is_directory = get_boolean_parameter(call.query, "directory"),
-                     .time = std::chrono::system_clock::now()};
-  upload.wait_for_lock = [&call, elapsed = Duration()]() mutable {
-    std::this_thread::sleep_for(kCancellationCheckInterval);
-    elapsed += kCancellationCheckInterval;
-    return elapsed < kCollectorLockTimeout && call.request.is_connected();
-  };
+                     .time = std::chrono::system_clock::now(),
+                     .may_inline = true};
   validate_object_name(upload.object);
   if (upload.object.starts_with(kRestorePrefix))
     throw Error(ErrorCode::kInvalidArgument, "name='{}' is invalid: names below {} are reserved for restores",
@@ -126,10 +114,6 @@ HttpResponse put_shard(const ApiCall& call) {
                 *call.request.body_bytes, kMaximumPayloadBytes);
   }
   upload.size_bytes = call.request.body_bytes;
-  const GatewayNames gateways = call.node.read_cluster(list_gateway_names);
-  upload.may_inline = call.node.get_archive().are_gateways_upgraded(gateways);
-  if (!upload.may_inline)
-    update_outdated_gateways(get_store(call), gateways);  // ShardIndexer may not have run.
   UploadPermit permit(call.request);
   upload.source = std::bind_front(&UploadPermit::read_body, &permit, call.request.read_body);
   upload.thread_count = permit.get_thread_count();
@@ -142,7 +126,7 @@ HttpResponse show_shards(const ApiCall& call) {
   if (get_boolean_parameter(call.query, "verify")) return verify_shard(call);
   std::vector<ShardEntry> shards = call.query.contains("name")
                                        ? std::vector{get_named_shard(call)}
-                                       : list_prefixed_shards(call, get_parameter(call.query, "prefix"));
+                                       : list_shards(get_store(call), get_parameter(call.query, "prefix"));
   return make_shard_listing({}, select_payloads(get_store(call), std::move(shards)));
 }
 
@@ -181,7 +165,7 @@ HttpResponse prune_shards(const ApiCall& call) {
   const bool is_dry_run = get_boolean_parameter(call.query, "dry_run");
 
   call.wait_until_caught_up();
-  std::vector<ShardEntry> shards = select_expired_shards(list_prefixed_shards(call, prefix + '/'), rule);
+  std::vector<ShardEntry> shards = select_expired_shards(list_shards(get_store(call), prefix + '/'), rule);
   const auto pulls = list_unresolved_pulls(call.node.get_catalog());
   std::erase_if(shards, [&](const ShardEntry& shard) { return pulls.contains(shard.object); });
   for (std::size_t index = 0; !is_dry_run && index < shards.size(); index += kShardsPerDeletion) {

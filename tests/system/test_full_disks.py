@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from archive_cluster import ArchiveCluster
 from command_support import get_token_header, list_transfers, open_connection, push_path, write_random_file
-from lab_support import OLD_OBT, find_free_port, start_obt, wait_until
+from lab_support import find_free_port, start_obt, wait_until
 from shard_support import put_shard
 from test_compression import write_checkpoint
 
@@ -119,23 +119,6 @@ def test_upgraded_orbital_node_gives_its_catalog_none_of_the_journals_reserve(mo
     fill_disk(disk)
     fleet.start_nodes("sat-01")
     assert (disk / "catalog.reserve").stat().st_size == 0
-
-
-@pytest.mark.skipif(not OLD_OBT.exists(), reason="`make old-release` has not run")
-def test_orbital_node_is_upgraded_on_a_full_disk(mount_disk, fleet):
-    disk = fleet.get_data_directory("sat-01")
-    mount_disk(disk, 80)
-    arguments = ("serve", "--cluster", fleet.cluster_file, "--node", "sat-01")
-    fleet.processes["sat-01"] = start_obt(*arguments, binary=OLD_OBT, stdout=None)
-    wait_until(lambda: fleet.is_serving("sat-01"))
-    transfer = fleet.submit_file("a")
-    fleet.kill_nodes("sat-01")
-    fill_disk(disk)
-    fleet.start_nodes(*fleet.nodes)
-    wait_until(lambda: fleet.get_status(transfer).get("state") == "visible")
-    (disk / "filler").unlink()
-    fleet.publish_file("next")
-    wait_until(lambda: "catalog_unwritable" not in fleet.list_problem_kinds("sat-01"))
 
 
 def test_replicated_pushes_are_evicted_from_a_full_disk(mount_disk, fleet, tmp_path):

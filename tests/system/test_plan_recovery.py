@@ -7,7 +7,7 @@ import signal
 import subprocess
 
 import pytest
-from archive_cluster import archive_cluster  # noqa: F401
+from archive_cluster import archive_cluster, remove_path  # noqa: F401
 from lab_support import OLD_OBT, PLAN_HEADER, run_obt, wait_until
 from mixed_cluster import requires_old_release
 
@@ -171,7 +171,8 @@ def test_plan_can_be_shown_after_a_node_is_removed(cluster):
 
 
 def restart_old_release(cluster, node):
-    cluster.wipe_node(node)
+    cluster.kill_nodes(*cluster.processes.keys() & {node})
+    remove_path(cluster.get_data_directory(node))
     cluster.processes[node] = subprocess.Popen(
         [OLD_OBT, "serve", "--cluster", cluster.cluster_file, "--node", node]
     )
@@ -180,6 +181,10 @@ def restart_old_release(cluster, node):
 
 @requires_old_release
 def test_plans_reach_the_orbital_node_throughout_a_rolling_upgrade(cluster):
+    cluster.kill_nodes("archive-1")
+    remove_path(cluster.store)
+    cluster.remove_archive_id()
+    cluster.run_tool("archive", "format", binary=OLD_OBT)
     for node in cluster.nodes:
         restart_old_release(cluster, node)
     wait_for_version(cluster, load_plan(cluster, 101), "sat-01")

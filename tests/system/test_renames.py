@@ -187,17 +187,6 @@ def test_keyed_pull_is_requested_for_a_replacement_before_its_first_contact(clus
     assert request_keyed_shard(cluster)["id"] != former_request["id"]
 
 
-@requires_old_release
-@on_directory_store
-def test_key_of_the_old_release_matches_after_a_rename(cluster):
-    cluster.wipe_node("archive-1")
-    start_old_release(cluster, "archive-1")
-    pull_data_set(cluster, "ab")
-    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
-    cluster.start_nodes(*cluster.nodes)
-    assert pull_data_set(cluster, "c") == {"sat-09": "abc"}
-
-
 @on_directory_store
 @pytest.mark.xfail(
     strict=True, reason="whether the client hashes a long key depends on the node name's length"
@@ -340,22 +329,6 @@ def test_node_starts_on_an_empty_data_directory_beside_its_old_one(cluster):
     assert publish_file(cluster, "sat-01", "a") == 1
 
 
-@requires_old_release
-@on_directory_store
-def test_node_is_renamed_in_the_restart_that_upgrades_the_fleet(cluster):
-    for node in list(cluster.nodes):
-        cluster.wipe_node(node)
-    remove_path(cluster.store / "records")
-    for node in cluster.nodes:
-        start_old_release(cluster, node)
-    publish_file(cluster, "sat-01", "a")
-    pull_shard(cluster, "sat-01")
-    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
-    cluster.start_nodes(*cluster.nodes)
-    assert (pull_shard(cluster, "sat-09"), publish_file(cluster, "sat-09", "b")) == (2, 2)
-    assert list_objects(cluster) == {"sat-01/1/a", "sat-09/2/b"}
-
-
 @on_directory_store
 @pytest.mark.parametrize("phase", ["status_during_rename", "listing_during_rename", "after_rename"])
 def test_gateway_that_restarts_first_lists_later_files_of_the_former_name(cluster, phase):
@@ -459,24 +432,6 @@ def test_name_in_another_letter_case_continues_the_sequence_numbers(cluster, nod
     assert publish_file(cluster, "sat-A", "new") == 3
     cluster.run_command("archive-1", "prune", "sat-A/s", "--keep", 1)
     assert cluster.run_command("archive-1", "get", "sat-A/s/latest", "-").stdout == "new"
-
-
-@pytest.mark.xfail(strict=True, reason="a log takes the other name's numbers only before its first push")
-@requires_old_release
-@on_directory_store
-def test_name_in_another_letter_case_continues_the_sequence_numbers_after_an_upgrade(cluster):
-    for node in list(cluster.nodes):
-        cluster.wipe_node(node)
-    remove_path(cluster.store / "records")
-    for name, node_id, push_count in (("sat-a", 2, 3), ("sat-A", 3, 1)):
-        cluster.configure_nodes({name: node_id} | GROUND_IDS)
-        for node in cluster.nodes:
-            start_old_release(cluster, node)
-        for _ in range(push_count):
-            publish_file(cluster, name, "old")
-    cluster.kill_nodes(*cluster.nodes)
-    cluster.start_nodes(*cluster.nodes)
-    assert publish_file(cluster, "sat-A", "new") == 4
 
 
 @on_directory_store

@@ -186,8 +186,8 @@ def test_deletion_after_the_last_listing_of_names_is_not_copied(minio, cluster, 
     new_contents = []
 
     def intercept_request(request, body):
-        # The copy lists the checkpoint records after the names.
-        if "shards/checkpoints" in request.path.replace("%2F", "/") and not new_contents:
+        # The copy lists the delta records after the names.
+        if "shards/deltas" in request.path.replace("%2F", "/") and not new_contents:
             new_contents.append(put_shard(cluster, "model/2"))
             cluster.run_command("archive-1", "prune", "shards/model/", "--keep", 1)
 

@@ -6,9 +6,8 @@ from pathlib import Path
 
 import pytest
 from command_support import list_transfers, push_path, read_tree
-from lab_support import OLD_OBT, run_obt, start_obt, wait_until
+from lab_support import run_obt, wait_until
 from release_fixture import ENDPOINTS, FixtureCluster, pull_shard
-from test_full_disks import fill_disk, fleet, mount_disk  # noqa: F401
 
 FINAL_STATES = ("visible", "refused", "abandoned")
 STORED_FIELDS = (
@@ -153,41 +152,3 @@ def test_pull_of_a_damaged_shard_resumes_after_a_put_with_another_encoding(relea
     cluster.run_command("archive-1", "put", source, "text-shard")
     wait_until(lambda: cluster.run_json("sat-01", "status", pull["id"])["state"] == "visible")
     check_stream(tmp_path / "data/sat-01/inbox/other", {1: "text-shard"}, source.parent)
-
-
-@pytest.mark.skipif(not OLD_OBT.exists(), reason="`make old-release` has not run")
-@pytest.mark.parametrize("has_checksums", [False, True])
-@pytest.mark.parametrize("has_journal_reserve", [False, True])
-def test_orbital_node_starts_on_a_full_disk_after_a_clean_stop_of_the_old_release(
-    mount_disk,  # noqa: F811
-    fleet,  # noqa: F811
-    has_checksums,
-    has_journal_reserve,
-):
-    disk = fleet.get_data_directory("sat-01")
-    mount_disk(disk, 80)
-    arguments = ("serve", "--cluster", fleet.cluster_file, "--node", "sat-01")
-    process = fleet.processes["sat-01"] = start_obt(*arguments, binary=OLD_OBT, stdout=None)
-    wait_until(lambda: fleet.is_serving("sat-01"))
-    transfer = fleet.submit_file("a")
-    process.terminate()
-    process.wait()
-    if has_checksums:  # This release has converted the catalog, and spent its reserve.
-        fleet.start_nodes("sat-01")
-        fleet.processes["sat-01"].terminate()
-        fleet.processes["sat-01"].wait()
-        (disk / "catalog.reserve").write_bytes(b"")
-    if not has_journal_reserve:
-        (disk / "journal/reserve").unlink()
-    fill_disk(disk)
-    fleet.start_nodes(*fleet.nodes)
-    wait_until(lambda: fleet.get_status(transfer).get("state") == "visible")
-    (disk / "filler").unlink()
-    fleet.publish_file("next")
-    wait_until(lambda: "catalog_unwritable" not in fleet.list_problem_kinds("sat-01"))
-    events = fleet.run_command("sat-01", "events", "--json").stdout
-    assert len(events.splitlines()) == 2
-    fleet.kill_nodes("sat-01")
-    fleet.start_nodes("sat-01")
-    assert fleet.run_command("sat-01", "events", "--json").stdout == events
-    assert not (disk / "catalog.sqlite.corrupt").exists()

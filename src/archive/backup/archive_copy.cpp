@@ -5,7 +5,6 @@
 #include "archive/backup/shard_copy.h"
 #include "archive/backup/transfer_state_copy.h"
 #include "archive/recovery/archive_identity.h"
-#include "archive/shards/legacy_shards.h"
 
 namespace obt {
 namespace {
@@ -88,7 +87,8 @@ void copy_identity(StoreCopier& copier, const ArchiveIds& ids) {
 
 }  // namespace
 
-ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination) {
+ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination,
+                               const StoreMigration& migrate_destination) {
   const ArchiveIds ids = read_archive_ids(source);
   if (ids.empty())
     throw Error(ErrorCode::kNotFound, "{} does not exist, so the source is no archive",
@@ -105,10 +105,8 @@ ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination) 
     destination.set_write_check(
         [&store = destination.get_unguarded_store(), ids] { return is_claimed(store, ids); });
   discard_interrupted_staging(destination);
+  migrate_destination(destination);
 
-  // A directory store writes whole tar archives for these gateways. copy_shards() reports any error.
-  for (const std::string& gateway : list_outdated_gateways(source))
-    copier.try_job([&] { add_outdated_gateway(destination, gateway); });
   ArchiveFileCopy files(copier, std::bind_front(remove_collected_bases, std::ref(copier)));
   copy_files(copier, logs, files);
   copy_transfer_state(copier, logs.get_contents(), files);

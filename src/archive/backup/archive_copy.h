@@ -3,6 +3,7 @@
 
 #include "archive/backup/store_copier.h"
 #include "archive/object_store/guarded_store.h"
+#include "archive/object_store/identity_record.h"
 
 namespace obt {
 
@@ -10,6 +11,7 @@ namespace obt {
 // file that existed throughout the call. An interrupted call leaves no record without its files. Throws
 // kAlreadyExists if `destination` has anything that `source` did not have. It replaces the write checks of
 // both stores.
-ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination);
+ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination,
+                               const StoreMigration& migrate_destination);
 
 }  // namespace obt

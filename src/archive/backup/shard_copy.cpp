@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "archive/shards/legacy_shards.h"
 #include "archive/shards/shard_deletion.h"
 #include "archive/shards/shard_locations.h"
 #include "archive/shards/shard_sweeper.h"
@@ -31,11 +30,6 @@ class ShardCopier {
   explicit ShardCopier(StoreCopier& copier) : copier_(copier) {}
 
   void copy_shards() {
-    // Gateways index the legacy names when they start.
-    for (const std::string& key : list_keys(destination_, kShardIndexersKey, 1))
-      destination_.remove_record(key);
-    for (const std::string& gateway : list_outdated_gateways(source_))
-      copier_.run_job(kShardIndexersKey, [&] { add_outdated_gateway(destination_, gateway); });
     const std::map<std::string, NameVersions> names = copy_live_names();
     const auto tombstone_keys = std::views::keys(deletions_);
     visit_in_parallel({tombstone_keys.begin(), tombstone_keys.end()}, kRecordThreadCount,
@@ -48,7 +42,6 @@ class ShardCopier {
     for (const char* parent_key : kTransientParentKeys) copy_children(parent_key);
     if (names.empty() && source_.list_children(kShardDeletionsKey).empty())
       return;  // It may have lost shards/.
-    copier_.run_job(kShardDeletionsKey, [&] { apply_legacy_deletions(names); });
     copier_.run_job("shards", [this] { remove_obsolete_keys(); });
   }
 
@@ -60,7 +53,7 @@ class ShardCopier {
     for (int pass_count = 1;; ++pass_count) {
       for (const char* parent_key : {kShardRetirementsKey, kShardDeletionsKey})
         retirement_keys_[parent_key] = list_keys(source_, parent_key, 1);
-      auto previous_names = std::exchange(names, list_all_names(source_));
+      auto previous_names = std::exchange(names, list_all_versions(source_));
       KeyList name_hashes;
       for (const auto& [name_hash, versions] : names) {
         const bool is_changed =
@@ -104,7 +97,7 @@ class ShardCopier {
         if (state == NameState()) return;
         require_no_later_version(name_hash, state);
         state.entry ? copy_entry(*state.entry) : read_tombstone(name_hash, state.version);
-        if (!state.version.empty()) copy_replaced_inline_payloads(name_hash, versions, state.version);
+        copy_replaced_inline_payloads(name_hash, versions, state.version);
       });
       if (error && (attempt_count == 1 || (state != previous_state && attempt_count < kMaximumAttemptCount)))
         continue;
@@ -118,22 +111,11 @@ class ShardCopier {
     }
   }
 
-  // Otherwise a restore would not give the source's version. Legacy records have only their times.
+  // Otherwise a restore would not give the source's version.
   void require_no_later_version(const std::string& name_hash, const NameState& state) const {
     const NameVersions versions = list_name_versions(destination_, name_hash);
-    bool has_later_version = versions.upper_bound(state.version) != versions.end() &&
-                             read_name_state(destination_, name_hash, versions).version > state.version;
-    if (versions.empty() && state.version <= kLegacyVersion) {
-      const std::optional<ShardEntry> entry =
-          state.entry ? state.entry
-                      : load_intact_record<ShardEntry>(
-                            source_, format_version_key(name_hash, state.version, kTombstoneSuffix));
-      const auto copied_entry =
-          load_intact_record<ShardEntry>(destination_, join_key(kShardNamesKey, name_hash));
-      has_later_version =
-          entry && !entry->object.empty() && copied_entry && copied_entry->put_time > entry->put_time;
-    }
-    if (has_later_version)
+    if (versions.upper_bound(state.version) != versions.end() &&
+        read_name_state(destination_, name_hash, versions).version > state.version)
       throw Error(ErrorCode::kAlreadyExists,
                   "the destination has a later put or deletion of it: repeat that at the source, or copy to "
                   "an empty store");
@@ -153,11 +135,9 @@ class ShardCopier {
   void copy_entry(const ShardEntry& entry) {
     const std::string key = format_entry_key(entry);
     const Bytes bytes = read_source_record(key);
-    auto record = decode_record<NameRecord>(key, bytes);  // A legacy record may have been replaced since.
+    auto record = decode_record<NameRecord>(key, bytes);
     if (!record.is_inline) copy_payload(record.content.payload_sha256);
-    if (entry.version.empty()) return write_changed_record(key, bytes);
     if (copier_.read_intact_record(destination_, key) == bytes) return;
-    exclude_outdated_gateways(destination_);
     if (destination_.find_absent_objects({key}).empty()) return destination_.replace_record(key, bytes);
     write_shard_version(destination_, entry, std::move(record.inline_payload));
   }
@@ -173,7 +153,6 @@ class ShardCopier {
 
   void write_tombstone(const std::string& key, const ShardEntry& entry) const {
     const auto write_record = [&] {
-      exclude_outdated_gateways(destination_);
       if (!copier_.read_intact_record(destination_, key)) copier_.write_record(key, encode_record(entry));
     };
     if (try_write(write_record)) return;
@@ -184,7 +163,7 @@ class ShardCopier {
   // Pending pulls may need them after a move.
   void copy_replaced_inline_payloads(const std::string& name_hash, const NameVersions& versions,
                                      const std::string& current_version) const {
-    KeyList keys{join_key(kShardNamesKey, name_hash)};
+    KeyList keys;
     for (const auto& [version, records] : versions) {
       if (records.has_put && (version < current_version || records.has_tombstone))
         keys.push_back(format_version_key(name_hash, version, kPutRecordSuffix));
@@ -213,7 +192,7 @@ class ShardCopier {
       });
     }
     for (const std::string& key : std::ranges::subrange(keys.begin(), intact_key)) {
-      if (key != copied_key && key != keys.back()) remove_location(destination_, key);
+      if (key != copied_key) remove_location(destination_, key);
     }
     partition.verified_digests.insert(sha256);
   }
@@ -233,7 +212,6 @@ class ShardCopier {
   }
 
   void copy_location(const std::string& key, const LocationRecord& location, const Sha256Digest& sha256) {
-    if (key.starts_with(kShardCopiesKey)) exclude_outdated_gateways(destination_);
     if (!location.is_inline()) {
       copier_.copy_object({location.payload_key, sha256});
       copier_.copy_object(
@@ -274,25 +252,6 @@ class ShardCopier {
                                        is_key_sufficient ? std::optional(wrap_record({})) : std::nullopt);
       });
     });
-  }
-
-  // Release 0.3.0 leaves no tombstone.
-  void apply_legacy_deletions(const std::map<std::string, NameVersions>& source_names) const {
-    KeyList name_hashes = list_legacy_names(destination_);
-    std::erase_if(name_hashes,
-                  [&](const std::string& name_hash) { return source_names.contains(name_hash); });
-    if (name_hashes.empty()) return;
-    for (const std::string& key : retirement_keys_.at(kShardDeletionsKey)) {
-      const Retirement deletion = load_intact_record<Retirement>(source_, key).value_or(Retirement());
-      for (const ShardEntry& entry : deletion.entries) {
-        if (!std::ranges::binary_search(name_hashes, compute_name_hash(entry.object)) ||
-            lacks_successor(entry))
-          continue;
-        const auto copied_entry = load_intact_record<ShardEntry>(destination_, format_name_key(entry.object));
-        if (copied_entry && (*copied_entry == entry || copied_entry->put_time < entry.put_time))
-          destination_.remove_record(format_name_key(entry.object));
-      }
-    }
   }
 
   // Content goes if no name of the destination uses it, and the source no longer has it.

@@ -10,7 +10,7 @@ namespace obt {
 
 enum class StoreAccess { kAny, kWrite };
 
-class GuardedStore final : public ObjectStore {
+class GuardedStore : public ObjectStore {
  public:
   explicit GuardedStore(std::unique_ptr<ObjectStore> store) : ObjectStore(*store), store_(std::move(store)) {}
 

@@ -12,19 +12,33 @@ inline constexpr const char* kIdCopiesKey = "identity/ids";
 // Random. An archive has one; earlier releases added those of the archives that it replaced.
 using ArchiveIds = std::vector<std::uint64_t>;
 
+// Increase it with each change that the previous release could not use. See migration/archive_migration.h.
+inline constexpr std::uint64_t kStoreFormat = 1;
+
+// Releases up to 0.4.0 read only the first three fields. Where both of their lists are empty, they find no
+// archive, and neither read nor write the store.
 struct IdentityRecord {
+  ArchiveIds ids_of_0_3_0;
+  std::uint64_t generation = 1;  // Release 23e9e9e requires it to be nonzero.
+  ArchiveIds ids_of_0_4_0;
   ArchiveIds ids;
-  std::uint64_t generation = 0;  // Gateways of earlier releases require it to be nonzero.
-  ArchiveIds upgraded_ids;       // Unless it is empty, it overrides `ids`. Release 0.3.0 does not read it.
+  std::uint64_t format = 0;
 
-  const ArchiveIds& get_ids() const { return upgraded_ids.empty() ? ids : upgraded_ids; }
+  const ArchiveIds& get_ids() const {
+    if (!ids.empty()) return ids;
+    return ids_of_0_4_0.empty() ? ids_of_0_3_0 : ids_of_0_4_0;
+  }
 
-  OBT_FIELDS(ids, generation, upgraded_ids)
+  OBT_FIELDS(ids_of_0_3_0, generation, ids_of_0_4_0, ids, format)
 };
 
-// Both block.
-void create_id_copy(ObjectStore& store, std::uint64_t id);
-// Makes release 0.3.0 take the store for another fleet's, which it neither reads nor writes.
-void upgrade_identity_record(ObjectStore& store);
+// Converts a store to kStoreFormat. Blocks, and throws Error.
+using StoreMigration = std::function<void(ObjectStore&)>;
+
+inline Bytes encode_identity(const ArchiveIds& ids) {
+  return encode_record(IdentityRecord{.ids = ids, .format = kStoreFormat});
+}
+
+void create_id_copy(ObjectStore& store, std::uint64_t id);  // Blocks.
 
 }  // namespace obt

@@ -19,14 +19,12 @@ class Archive {
   // Supports every valid descriptor.segment_bytes, whatever find_shard() returned.
   virtual Fragment read_shard_fragment(const Content& content, const PayloadDescriptor& descriptor,
                                        Range range, const std::string& object) = 0;
-  // Whether is_shard_index_complete() is true, or has been for the same gateways.
-  virtual bool are_gateways_upgraded(const GatewayNames& gateways) = 0;
   virtual std::shared_ptr<GuardedStore> get_object_store() = 0;
 };
 
-GatewayNames list_gateway_names(const ClusterConfig& cluster);
-
-// It sends no request to the store. Throws Error if `config` is invalid.
+// These send no request to the store. They throw Error if `config` is invalid.
+std::unique_ptr<ObjectStore> open_object_store(const ArchiveConfig& config, const std::string& owner_name,
+                                               FileSystem& file_system, RandomSource& random);
 std::unique_ptr<Archive> open_archive(const ArchiveConfig& config, const std::string& gateway_name,
                                       FileSystem& file_system, RandomSource& random);
 

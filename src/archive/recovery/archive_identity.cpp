@@ -22,14 +22,15 @@ std::string format_epoch_key(std::uint64_t number) { return fmt::format("{}/{}",
 
 }  // namespace
 
-ArchiveIds read_archive_ids(ObjectStore& store) {
+StoreIdentity read_store_identity(ObjectStore& store) {
   try {
-    if (auto record = load_record<IdentityRecord>(store, kIdentityKey)) return record->get_ids();
+    if (auto record = load_record<IdentityRecord>(store, kIdentityKey))
+      return {record->get_ids(), record->format};
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kMalformedData && error.get_code() != ErrorCode::kIo) throw;
     if (error.get_code() == ErrorCode::kIo && store.list_children(kIdCopiesKey).empty()) throw;
   }
-  return list_numbers(store, kIdCopiesKey, 16);
+  return {list_numbers(store, kIdCopiesKey, 16)};
 }
 
 std::uint64_t format_archive(const ArchiveConfig& config, FileSystem& file_system, RandomSource& random) {
@@ -46,8 +47,7 @@ std::uint64_t format_archive(const ArchiveConfig& config, FileSystem& file_syste
   }
   check_store(*store, "format");
   if (ids.empty()) {
-    const Bytes record =
-        encode_record(IdentityRecord{{random.draw_value<std::uint64_t>()}, /*generation=*/1});
+    const Bytes record = encode_identity({random.draw_value<std::uint64_t>()});
     if (!store->create_record(kIdentityKey, record) && read_archive_ids(*store).empty())
       store->replace_record(kIdentityKey, record);  // It is damaged.
     ids = read_archive_ids(*store);

@@ -10,7 +10,18 @@ namespace obt {
 
 inline constexpr const char* kEpochsKey = "identity/epochs";
 
-ArchiveIds read_archive_ids(ObjectStore& store);  // Empty if the store is not formatted.
+struct StoreIdentity {
+  ArchiveIds ids;                       // Empty if the store is not formatted.
+  std::optional<std::uint64_t> format;  // Unknown if only the copies of the ids are readable.
+
+  // migrated_format is the format that the store had after the caller's last migration.
+  bool has_usable_format(std::uint64_t migrated_format) const {
+    return !format || format == kStoreFormat || format == migrated_format;
+  }
+};
+
+StoreIdentity read_store_identity(ObjectStore& store);
+inline ArchiveIds read_archive_ids(ObjectStore& store) { return read_store_identity(store).ids; }
 // Gives the store an identity unless it has one, and returns it. Refuses if config.id names another.
 std::uint64_t format_archive(const ArchiveConfig& config, FileSystem& file_system, RandomSource& random);
 

@@ -25,10 +25,11 @@ Receipt create_epoch_receipt(std::uint64_t epoch) { return {kDeletionLogKey, {.e
 
 }  // namespace
 
-ArchiveMonitor::ArchiveMonitor(NodeContext& context, GuardedStore& store)
+ArchiveMonitor::ArchiveMonitor(NodeContext& context, GuardedStore& store, StoreMigration migrate_store)
     : context_(context),
       store_(store),
       registry_(*store.find_log_registry()),
+      migrate_store_(std::move(migrate_store)),
       memory_(read_node_record<Memory>(context.store, kMemoryRecord)),
       recovered_epochs_(read_node_record<std::map<NodeId, std::uint64_t>>(context.store, kRecoveriesRecord)) {
   for (const Receipt& receipt : memory_.failed_receipts) registry_.request_verification(receipt);
@@ -103,9 +104,19 @@ void ArchiveMonitor::start_probe() {
 
 void ArchiveMonitor::run_probe(Probe& probe) {
   ObjectStore& store = store_.get_unguarded_store();
-  probe.store_ids = read_archive_ids(store);
+  const bool was_intact = std::exchange(was_store_intact_, false);
+  const StoreIdentity identity = read_store_identity(store);
+  probe.store_ids = identity.ids;
   if (!probe.has_expected_id()) return;
+  if (!identity.has_usable_format(migrated_format_))
+    store_.refuse_access(StoreAccess::kAny, "the store has not been converted to this release's format");
+  if (identity.format.value_or(kStoreFormat) != kStoreFormat || !was_intact || probe.closed_logs) {
+    migrate_store_(store);
+    migrated_format_ = read_store_identity(store).format.value_or(kStoreFormat);
+  }
+  probe.store_format = migrated_format_;
   verify_receipts(probe);
+  was_store_intact_ = probe.failed_receipts.empty();
   if (!probe.failed_receipts.empty()) {
     // The store may have been unmounted for a part of the verification.
     probe.store_ids = read_archive_ids(store);
@@ -177,9 +188,12 @@ void ArchiveMonitor::handle_probe_result(Probe probe) {
     store_.refuse_access(StoreAccess::kAny, obstacle.message);
     return set_obstacle(std::move(obstacle));
   }
-  store_.set_write_check([&store = store_.get_unguarded_store(), ids = probe.expected_ids] {
-    return Probe{.expected_ids = ids, .store_ids = read_archive_ids(store)}.has_expected_id();
-  });
+  store_.set_write_check(
+      [&store = store_.get_unguarded_store(), ids = probe.expected_ids, format = probe.store_format] {
+        const StoreIdentity identity = read_store_identity(store);
+        return identity.has_usable_format(format) &&
+               Probe{.expected_ids = ids, .store_ids = identity.ids}.has_expected_id();
+      });
   probe.failed_receipts.resize(std::min(probe.failed_receipts.size(), kMaximumReceiptCount));
   const Memory memory{probe.store_ids, std::max(memory_.epoch, probe.epoch->number), probe.failed_receipts};
   if (std::exchange(memory_, memory) != memory) {

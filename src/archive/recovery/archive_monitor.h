@@ -19,7 +19,8 @@ struct ArchiveObstacle {
 
 class ArchiveMonitor {
  public:
-  ArchiveMonitor(NodeContext& context, GuardedStore& store);  // Blocks for a first probe.
+  // Blocks for a first probe, which includes the migration.
+  ArchiveMonitor(NodeContext& context, GuardedStore& store, StoreMigration migrate_store);
 
   const std::optional<ArchiveObstacle>& get_obstacle() const { return obstacle_; }
   bool is_store_identified() const { return is_store_identified_; }
@@ -57,6 +58,7 @@ class ArchiveMonitor {
     std::optional<std::set<std::string>> closed_logs;  // Set if the probe is to begin an epoch.
     // The results.
     ArchiveIds store_ids;
+    std::uint64_t store_format = kStoreFormat;
     std::shared_ptr<const Epoch> epoch;
     std::vector<Receipt> failed_receipts;
     bool has_compared_receipts = false;
@@ -85,6 +87,7 @@ class ArchiveMonitor {
   NodeContext& context_;
   GuardedStore& store_;
   LogRegistry& registry_;
+  const StoreMigration migrate_store_;
   const std::string name_ = context_.get_name(context_.self);
   Memory memory_;
   std::map<NodeId, std::uint64_t> recovered_epochs_;
@@ -92,6 +95,9 @@ class ArchiveMonitor {
   std::vector<EventLoop::Completion> acceptances_;
   std::uint64_t success_count_ = 0;  // The store's, when the last probe or its timeout started.
   std::optional<std::uint64_t> checked_failure_count_;  // For run_probe().
+  // Likewise. After any fault the migration is repeated, because a restore may have brought old records.
+  bool was_store_intact_ = false;
+  std::uint64_t migrated_format_ = kStoreFormat;  // Lower only if the store had no space for the new number.
   bool is_store_identified_ = false;
   bool is_store_readable_ = false;
   bool is_probing_ = false;

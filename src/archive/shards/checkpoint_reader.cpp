@@ -64,17 +64,13 @@ void decode_file_range(const CheckpointRecord& checkpoint, const DecodingSources
 
 }  // namespace
 
-void store_checkpoint(ObjectStore& store, const CheckpointRecord& checkpoint, const ShardWriteGuard& guard) {
-  const Sha256Digest& sha256 = checkpoint.content.sha256;
-  if (guard.needs_legacy_keys())
-    return store.replace_record(format_checkpoint_key(sha256), encode_record(checkpoint));
-  create_revision_record(store, kShardCheckpointsKey, format_hex(sha256), encode_record(checkpoint));
+void store_checkpoint(ObjectStore& store, const CheckpointRecord& checkpoint) {
+  create_revision_record(store, kShardCheckpointsKey, format_hex(checkpoint.content.sha256),
+                         encode_record(checkpoint));
 }
 
 std::vector<std::string> list_checkpoint_keys(ObjectStore& store, const Sha256Digest& sha256) {
-  std::vector<std::string> keys = list_revision_keys(store, kShardCheckpointsKey, format_hex(sha256));
-  keys.push_back(format_checkpoint_key(sha256));
-  return keys;
+  return list_revision_keys(store, kShardCheckpointsKey, format_hex(sha256));
 }
 
 // The collector may replace a listed record by a later one.

@@ -62,7 +62,7 @@ void store_restore_payload(ObjectStore& store, const EncodingTask& task, std::op
   } else if (const auto stored = find_checkpoint(store, file.sha256);
              !stored || stored->content.payload_sha256 == content.payload_sha256) {
     // A sweep may have condemned the equal record. One with another payload stays, because pulls may have it.
-    store_checkpoint(store, {content, std::move(encoded.index)}, guard);
+    store_checkpoint(store, {content, std::move(encoded.index)});
   }
   spdlog::info("event=restore_encoded origin={} size_bytes={} payload_bytes={} is_delta={}", file.origin,
                content.size_bytes, content.payload_bytes, content.base.has_value());

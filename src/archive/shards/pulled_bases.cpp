@@ -12,7 +12,7 @@ std::string format_pulled_base_key(const std::string& owner_name, const BaseKey&
 
 }  // namespace
 
-// The claim is a reference as in shard_sweep.h. The guard detects the collector of an outdated gateway.
+// The claim is a reference as in shard_sweep.h.
 bool claim_pulled_base(ObjectStore& store, const std::string& owner_name, const PulledBase& claim) {
   store.create_record(format_pulled_base_key(owner_name, claim.get_key()), encode_record(claim));
   const Sha256Digest& sha256 = claim.base.file.sha256;
@@ -21,7 +21,6 @@ bool claim_pulled_base(ObjectStore& store, const std::string& owner_name, const 
     const auto checkpoint = load_intact_record<CheckpointRecord>(store, key);
     if (!checkpoint) continue;
     const Sha256Digest& payload_sha256 = checkpoint->content.payload_sha256;
-    ShardWriteGuard(store).protect_keys({format_checkpoint_key(sha256), format_location_key(payload_sha256)});
     return !condemned.has_key(key) && is_payload_retained(store, payload_sha256, condemned) &&
            open_pulled_base(store, claim.base.file) != nullptr;
   }

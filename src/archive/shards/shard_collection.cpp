@@ -1,19 +1,15 @@
 #include "archive/shards/shard_collection.h"
 
-#include "archive/shards/legacy_shards.h"
 #include "archive/shards/shard_versions.h"
 #include "format/manifest/restore_path.h"
 
 namespace obt {
 
-bool ShardCollection::recover_interrupted_work(const std::set<std::string>& active_gateways) {
+void ShardCollection::recover_interrupted_work(const std::set<std::string>& active_gateways) {
   const auto has_owner_ended = [&](const std::string& name) {
     return store_.is_staged_by_owner(name) ? !store_.is_staged_by_process(name)
                                            : !active_gateways.contains(get_staging_owner(name));
   };
-  if (const auto lock = load_intact_record<CollectorLock>(store_, kShardLockKey, CollectorLock());
-      lock && has_owner_ended(lock->owner))
-    store_.remove_record(kShardLockKey);
   bool has_aborted_work = false;
   for (const auto& [name_hash, versions] : list_all_versions(store_)) {
     for (const auto& [version, records] : versions) {
@@ -28,12 +24,10 @@ bool ShardCollection::recover_interrupted_work(const std::set<std::string>& acti
     request_collection(store_, {});
     store_.remove_record(join_key(kShardWritersKey, name));
   }
-  if (!list_outdated_gateways(store_).empty()) return false;
   load_retirements();
   for (const auto& [name, retirement] : retirements_) {
     if (retirement.deletion_time && has_owner_ended(name)) finish_shard_deletion(store_, name, retirement);
   }
-  return true;
 }
 
 void ShardCollection::load_retirements() {
@@ -57,7 +51,6 @@ void ShardCollection::run_pass(const ShardUsageReader& get_usage) {
   if (!is_scan_due(get_usage)) return;
   is_scan_outdated_ = true;  // Until this pass has succeeded.
   std::set<std::string> candidate_keys = std::exchange(candidate_keys_, {});
-  require_upgraded_gateways(store_);
   ShardScan scan = sweeper_.sweep_keys(candidate_keys, [&] {
     ShardUsage usage = get_usage();
     add_unresolved_contents(usage);

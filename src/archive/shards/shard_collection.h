@@ -13,8 +13,7 @@ class ShardCollection {
   explicit ShardCollection(ObjectStore& store) : store_(store) {}
 
   // Finishes what was left by this gateway's earlier processes, and by gateways not in active_gateways.
-  // Returns false if an outdated gateway delays a part of that.
-  bool recover_interrupted_work(const std::set<std::string>& active_gateways);
+  void recover_interrupted_work(const std::set<std::string>& active_gateways);
   // Deletes what was unused both in the previous pass and in this one. The interval between two passes lets
   // downloads of a replaced shard end.
   void run_pass(const ShardUsageReader& get_usage);

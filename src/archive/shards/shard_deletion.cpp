@@ -4,27 +4,20 @@
 
 #include <numeric>
 
-#include "archive/shards/legacy_shards.h"
 #include "archive/shards/shard_sweeper.h"
 #include "archive/shards/shard_versions.h"
 
 namespace obt {
 namespace {
 
-// The tombstone names the version, so it never hides a later put. Legacy entries have only their fields.
-void create_tombstone(ObjectStore& store, const ShardEntry& entry) {
-  const bool is_record_damaged = entry.content == Content();  // See find_entry_for_deletion().
-  if (entry.version.empty() && !is_record_damaged &&
-      load_record<ShardEntry>(store, format_name_key(entry.object)) != entry)
-    return;
-  store.create_record(format_tombstone_key(entry), encode_record(entry));
-}
-
+// A tombstone names a version, so it never hides a later put. The migration has applied the deletions of
+// entries without a version.
 void apply_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion) {
   std::vector<BlockingJob> jobs;
   jobs.reserve(deletion.entries.size());
   for (const ShardEntry& entry : deletion.entries) {
-    jobs.emplace_back([&] { create_tombstone(store, entry); });
+    if (entry.version.empty()) continue;
+    jobs.emplace_back([&] { store.create_record(format_tombstone_key(entry), encode_record(entry)); });
   }
   store.run_jobs(jobs);
   store.create_record(join_key(kShardDeletionsKey, name), encode_record(deletion));
@@ -63,7 +56,6 @@ void record_shard_deletion(ObjectStore& store, const std::string& name, const Re
 void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time,
                    const ShardUsageReader& get_usage, const DeletionDeferrer& defer_deletion) {
   OBT_CHECK(!entries.empty());
-  require_upgraded_gateways(store);
   const std::string name = store.create_staging_name();
   const Retirement deletion{{entries.begin(), entries.end()}, time};
   // `name` is new, so no earlier attempt can have finished.
@@ -87,7 +79,7 @@ void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, Wall
 // The lowest version goes first, so that none of them decides the name meanwhile.
 bool remove_name_records(ObjectStore& store, const ShardEntry& entry, const ShardUsage& usage) {
   const std::string name_hash = compute_name_hash(entry.object);
-  std::vector<std::string> keys{format_name_key(entry.object)};
+  std::vector<std::string> keys;
   for (const auto& [version, records] : list_name_versions(store, name_hash)) {
     if (version > entry.version || !records.has_put) continue;
     for (const std::string_view suffix : {kIntentRecordSuffix, kPutRecordSuffix})

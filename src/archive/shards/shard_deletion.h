@@ -24,9 +24,9 @@ using DeletionDeferrer = std::function<void(const std::string& name, const Retir
 
 void request_collection(ObjectStore& store, std::vector<ShardEntry> replaced_entries);
 
-// Records the deletion first, so that finish_shard_deletion() can repeat it after a crash. Throws
-// kUnavailable while an outdated gateway shares the store. In a full store, it first removes the names and
-// the content that get_usage() does not need, and defers the record if the store stays full.
+// Records the deletion first, so that finish_shard_deletion() can repeat it after a crash. In a full store,
+// it first removes the names and the content that get_usage() does not need, and defers the record if the
+// store stays full.
 void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time,
                    const ShardUsageReader& get_usage, const DeletionDeferrer& defer_deletion);
 void record_shard_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion);

@@ -24,8 +24,8 @@ std::string format_index_prefix(std::string_view name) {
   return key;
 }
 
-std::string format_index_suffix(const std::string& name_hash, std::uint32_t version_checksum) {
-  return fmt::format("{}-{:08x}", name_hash, version_checksum);
+std::string format_index_suffix(const std::string& name_hash, const std::string& version) {
+  return fmt::format("{}-{:08x}", name_hash, compute_crc32c(as_bytes(version)));
 }
 
 // The results of format_index_suffix() in the keys for `prefix`.
@@ -55,23 +55,16 @@ std::set<std::string> list_index_suffixes(ObjectStore& store, std::string_view p
 // Whether the name is deleted or has its key. It is false if the listing alone does not tell.
 bool is_indexed(const std::set<std::string>& suffixes, const std::string& name_hash,
                 const NameVersions& versions) {
-  if (versions.empty()) {
-    const auto suffix = suffixes.lower_bound(name_hash);
-    return suffix != suffixes.end() && suffix->starts_with(name_hash);
-  }
   const auto& [version, records] = *versions.rbegin();
-  return records.has_tombstone || (records.has_put && suffixes.contains(format_index_suffix(
-                                                          name_hash, compute_crc32c(as_bytes(version)))));
+  return records.has_tombstone ||
+         (records.has_put && suffixes.contains(format_index_suffix(name_hash, version)));
 }
 
 }  // namespace
 
 std::string format_index_key(const ShardEntry& entry) {
-  const std::uint32_t checksum = entry.version.empty() ? compute_crc32c(encode_value(entry.put_time),
-                                                                        compute_crc32c(entry.content.sha256))
-                                                       : compute_crc32c(as_bytes(entry.version));
   return format_index_prefix(entry.object) + '-' +
-         format_index_suffix(compute_name_hash(entry.object), checksum);
+         format_index_suffix(compute_name_hash(entry.object), entry.version);
 }
 
 std::set<std::string> list_indexed_names(ObjectStore& store, std::string_view prefix) {
@@ -81,8 +74,8 @@ std::set<std::string> list_indexed_names(ObjectStore& store, std::string_view pr
   return name_hashes;
 }
 
-void index_shards(ObjectStore& store, const std::string& gateway) {
-  const std::map<std::string, NameVersions> names = list_all_names(store);
+void index_shards(ObjectStore& store) {
+  const std::map<std::string, NameVersions> names = list_all_versions(store);
   const std::set<std::string> suffixes = list_index_suffixes(store, "");
   std::vector<BlockingJob> jobs;
   for (const auto& name : names) {
@@ -93,16 +86,6 @@ void index_shards(ObjectStore& store, const std::string& gateway) {
     });
   }
   store.run_jobs(jobs);
-  if (!is_shard_index_complete(store, {gateway}))
-    store.create_record(join_key(kShardIndexersKey, gateway + kUpgradedIndexerSuffix), wrap_record({}));
-}
-
-bool is_shard_index_complete(ObjectStore& store, const GatewayNames& gateways) {
-  const std::vector<std::string> names = store.list_children(kShardIndexersKey);
-  return std::ranges::all_of(gateways, [&](const std::string& gateway) {
-    return std::ranges::binary_search(names, gateway) ||
-           std::ranges::binary_search(names, gateway + kUpgradedIndexerSuffix);
-  });
 }
 
 }  // namespace obt

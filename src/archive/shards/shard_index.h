@@ -5,16 +5,11 @@
 
 namespace obt {
 
-// Ends a gateway's child of kShardIndexersKey from release 0.4.0 on.
-inline constexpr const char* kUpgradedIndexerSuffix = "+upgraded";
-
 // Each put has its own key, so the collector cannot remove the key of a later put. Does not block.
 std::string format_index_key(const ShardEntry& entry);
 // The name hashes for `prefix`. It may include some that are deleted or have another prefix.
 std::set<std::string> list_indexed_names(ObjectStore& store, std::string_view prefix);
-// Indexes the shards that lack their key, as after a restore, and records that `gateway` maintains the index.
-void index_shards(ObjectStore& store, const std::string& gateway);
-// Whether each of `gateways` has called index_shards(), and so runs a version that reads inline payloads.
-bool is_shard_index_complete(ObjectStore& store, const GatewayNames& gateways);
+// Indexes the shards that lack their key, as after a restore of a file-level backup.
+void index_shards(ObjectStore& store);
 
 }  // namespace obt

@@ -6,22 +6,17 @@ namespace obt {
 
 std::vector<std::string> list_location_keys(ObjectStore& store, const Sha256Digest& payload_sha256) {
   const std::string digest = format_hex(payload_sha256);
-  std::vector<std::string> keys =
-      list_revision_keys(store, format_partition_key(kShardCopiesKey, digest), digest);
-  keys.push_back(format_location_key(payload_sha256));
-  return keys;
+  return list_revision_keys(store, format_partition_key(kShardCopiesKey, digest), digest);
 }
 
 LocationKeys list_all_locations(ObjectStore& store) {
-  std::vector<std::string> names = store.list_children(kShardLocationsKey);
-  std::ranges::move(list_partitioned_children(store, kShardCopiesKey), std::back_inserter(names));
+  const std::vector<std::string> names = list_partitioned_children(store, kShardCopiesKey);
   LocationKeys locations;
   for (const std::string& child : names | std::views::reverse) {
     const std::optional<RevisionName> name = parse_revision_name(child);
     if (!name) continue;
-    locations[parse_digest(name->digest)].push_back(join_key(
-        name->revision.empty() ? kShardLocationsKey : format_partition_key(kShardCopiesKey, name->digest),
-        child));
+    locations[parse_digest(name->digest)].push_back(
+        join_key(format_partition_key(kShardCopiesKey, name->digest), child));
   }
   return locations;
 }
@@ -31,8 +26,7 @@ bool create_location(ObjectStore& store, const Sha256Digest& payload_sha256, con
   create_revision_record(store, format_partition_key(kShardCopiesKey, digest), digest,
                          encode_record(location));
   // Of two concurrent uploads, at least one sees the other here.
-  const std::vector<std::string> keys = list_location_keys(store, payload_sha256);
-  return keys.size() > 2 || store.read_record(keys.back());
+  return list_location_keys(store, payload_sha256).size() > 1;
 }
 
 void remove_location(ObjectStore& store, const std::string& key) {

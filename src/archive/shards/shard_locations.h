@@ -10,7 +10,7 @@ using LocationKeys =
     std::map<Sha256Digest, std::vector<std::string>>;  // By payload, the highest revision first.
 using CopyReader = std::function<void(const std::string& key, const LocationRecord& location)>;
 
-// The highest revision is first. The last is the legacy key, which need not exist.
+// The highest revision is first.
 std::vector<std::string> list_location_keys(ObjectStore& store, const Sha256Digest& payload_sha256);
 LocationKeys list_all_locations(ObjectStore& store);
 // Returns whether the payload had another copy.

@@ -5,7 +5,6 @@
 #include <cstring>
 #include <ranges>
 
-#include "archive/shards/legacy_shards.h"
 #include "archive/shards/shard_deletion.h"
 #include "archive/shards/shard_encoding.h"
 #include "archive/shards/shard_sweep.h"
@@ -35,8 +34,7 @@ std::map<std::string, NameVersions> list_prefixed_names(ObjectStore& store, std:
 // It is only a hint for the collector. An entry with no content stands for one that is unknown.
 std::optional<ShardEntry> find_replaced_entry(ObjectStore& store, const std::string& object,
                                               const NameVersions& versions) {
-  if (versions.empty())
-    return load_intact_record<ShardEntry>(store, format_name_key(object), ShardEntry{object});
+  if (versions.empty()) return std::nullopt;
   try {
     return read_name_state(store, compute_name_hash(object), versions).entry.value_or(ShardEntry{object});
   } catch (const Error& error) {
@@ -82,7 +80,7 @@ std::optional<Bytes> find_inline_payload(ObjectStore& store, const std::string& 
                                          const Content& content) {
   if (object.empty() || content.size_bytes > kMaximumSmallShardBytes) return std::nullopt;
   const std::string name_hash = compute_name_hash(object);
-  std::vector<std::string> keys{format_name_key(object)};
+  std::vector<std::string> keys;
   for (const auto& [version, records] : list_name_versions(store, name_hash)) {
     if (records.has_put) keys.push_back(format_version_key(name_hash, version, kPutRecordSuffix));
   }
@@ -94,12 +92,10 @@ std::optional<Bytes> find_inline_payload(ObjectStore& store, const std::string& 
   return std::nullopt;
 }
 
-std::vector<ShardEntry> list_shards(ObjectStore& store, std::string_view prefix,
-                                    const GatewayNames& gateways) {
-  const bool may_use_index = !prefix.empty() && is_shard_index_complete(store, gateways);
+std::vector<ShardEntry> list_shards(ObjectStore& store, std::string_view prefix) {
   std::vector<ShardEntry> shards;
   for (auto& [name_hash, state] : read_durable_states(
-           store, may_use_index ? list_prefixed_names(store, prefix) : list_all_names(store))) {
+           store, prefix.empty() ? list_all_versions(store) : list_prefixed_names(store, prefix))) {
     if (state.entry && state.entry->object.starts_with(prefix)) shards.push_back(*std::move(state.entry));
   }
   std::ranges::sort(shards, [](const ShardEntry& left, const ShardEntry& right) {
@@ -138,7 +134,6 @@ std::optional<ShardEntry> commit_shard_version(ObjectStore& store, ShardEntry en
   const std::string name_hash = compute_name_hash(entry.object);
   const NameVersions versions = list_name_versions(store, name_hash);
   std::optional<ShardEntry> replaced_entry = find_replaced_entry(store, entry.object, versions);
-  exclude_outdated_gateways(store);
   entry.version = create_shard_version(store, versions, entry.put_time);
   try {
     write_shard_version(store, entry, std::move(inline_payload), guard);

@@ -15,9 +15,8 @@ bool has_shard_name(ObjectStore& store, const std::string& object);  // Also if 
 // Returns nullopt unless a current or replaced record of `object` contains the payload of `content`.
 std::optional<Bytes> find_inline_payload(ObjectStore& store, const std::string& object,
                                          const Content& content);
-// Sorted by name, with numbers compared by value. It reads every name unless is_shard_index_complete().
-std::vector<ShardEntry> list_shards(ObjectStore& store, std::string_view prefix,
-                                    const GatewayNames& gateways = {});
+// Sorted by name, with numbers compared by value.
+std::vector<ShardEntry> list_shards(ObjectStore& store, std::string_view prefix);
 
 // Makes `entry` the name's newest version, and returns the entry that it has replaced. Throws kUnavailable if
 // the collector may delete the payload, or has aborted the put. `guard` is that of the payload's upload.

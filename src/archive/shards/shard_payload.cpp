@@ -75,12 +75,8 @@ class PayloadUpload {
     store_.run_jobs(std::to_array<BlockingJob>(
         {[this] { payload_.expose_object(); }, [this] { chain_.expose_object(); }}));
     // Readers prefer the new copy to an equal one, so putting a shard again repairs it.
-    const LocationRecord location{payload_.get_key(), chain_.get_key()};
-    if (guard.needs_legacy_keys()) {
-      store_.replace_record(format_location_key(content.payload_sha256), encode_record(location));
-    } else if (create_location(store_, content.payload_sha256, location)) {
+    if (create_location(store_, content.payload_sha256, {payload_.get_key(), chain_.get_key()}))
       guard.request_later_collection();
-    }
     return encoded;
   }
 
@@ -100,7 +96,7 @@ class PayloadUpload {
 void read_any_location(ObjectStore& store, const Content& content, const std::string& object,
                        const CopyReader& read_copy) {
   if (std::optional<Bytes> payload = find_inline_payload(store, object, content))
-    return read_copy(format_name_key(object), {.inline_payload = *std::move(payload)});
+    return read_copy(/*key=*/"", {.inline_payload = *std::move(payload)});
   read_any_copy(store, content.payload_sha256, read_copy);
 }
 

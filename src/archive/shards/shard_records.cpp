@@ -36,12 +36,15 @@ std::uint64_t parse_revision_number(std::string_view revision) {
 }
 
 std::optional<RevisionName> parse_revision_name(const std::string& name) {
-  if (!has_hex_prefix(name, kDigestDigitCount)) return std::nullopt;
-  if (name.size() == kDigestDigitCount) return RevisionName{name};
+  if (!has_hex_prefix(name, kDigestDigitCount) || name.size() == kDigestDigitCount) return std::nullopt;
   RevisionName result{name.substr(0, kDigestDigitCount), name.substr(kDigestDigitCount + 1)};
   if (name[kDigestDigitCount] != '-' || !has_hex_prefix(result.revision, kRevisionDigitCount))
     return std::nullopt;
   return result;
+}
+
+bool is_digest(std::string_view text) {
+  return text.size() == kDigestDigitCount && has_hex_prefix(text, kDigestDigitCount);
 }
 
 Sha256Digest parse_digest(std::string_view digits) {

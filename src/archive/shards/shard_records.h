@@ -12,16 +12,10 @@ namespace obt {
 
 inline constexpr const char* kShardVersionsKey = "shards/versions";
 inline constexpr const char* kShardCopiesKey = "shards/copies";
-// The legacy forms of those two, and the lock of the legacy collector. See legacy_shards.h.
-inline constexpr const char* kShardNamesKey = "shards/names";
-inline constexpr const char* kShardLocationsKey = "shards/locations";
-inline constexpr const char* kShardLockKey = "shards/collector/lock";
-
 inline constexpr const char* kShardDataKey = "shards/data";
 inline constexpr const char* kShardCheckpointsKey = "shards/checkpoints";
 inline constexpr const char* kShardDeltasKey = "shards/deltas";
 inline constexpr const char* kShardIndexKey = "shards/index";
-inline constexpr const char* kShardIndexersKey = "shards/indexers";
 inline constexpr const char* kShardSequenceKey = "shards/sequence";
 inline constexpr const char* kShardLookupsKey = "shards/lookups";
 inline constexpr const char* kShardJobsKey = "shards/jobs";
@@ -35,14 +29,12 @@ inline constexpr const char* kShardDeletionsKey = "shards/deletions";
 
 inline constexpr std::size_t kDigestDigitCount = 2 * sizeof(Sha256Digest);
 
-using GatewayNames = std::set<std::string>;
-
 struct ShardEntry {
   std::string object;
   Content content;
   std::optional<WallTime> put_time;  // Absent in records from before version 0.3.0.
   bool is_inline = false;            // The name record contains the payload.
-  std::string version;               // A revision. Empty in a legacy record.
+  std::string version;               // A revision. Empty in a Retirement of release 0.3.0.
 
   bool operator==(const ShardEntry&) const = default;
   OBT_FIELDS(object, content, put_time, is_inline, kRetiredField<Bytes>, version)
@@ -97,8 +89,7 @@ inline std::string compute_name_hash(const std::string& object) {
 }
 
 // A revision is a number in 16 hexadecimal digits, '-' and a staging name. It makes a key unique, and orders
-// the records of one digest, whose last key components are DIGEST-REVISION. That of a legacy record is
-// DIGEST.
+// the records of one digest, whose last key components are DIGEST-REVISION.
 struct RevisionName {
   std::string digest;
   std::string revision;
@@ -107,8 +98,9 @@ struct RevisionName {
 std::string create_revision(ObjectStore& store, std::uint64_t number);
 std::uint64_t parse_revision_number(std::string_view revision);  // 0 if `revision` is empty.
 std::optional<RevisionName> parse_revision_name(const std::string& name);
-Sha256Digest parse_digest(std::string_view digits);  // `digits` is a RevisionName::digest.
-// These two block. The keys are those with a revision, the highest first.
+bool is_digest(std::string_view text);
+Sha256Digest parse_digest(std::string_view digits);  // Requires is_digest(digits).
+// These two block. The highest revision is first.
 std::vector<std::string> list_revision_keys(ObjectStore& store, const std::string& parent_key,
                                             const std::string& digest);
 void create_revision_record(ObjectStore& store, const std::string& parent_key, const std::string& digest,
@@ -120,12 +112,9 @@ std::string format_partition_key(const std::string& parent_key, const std::strin
 std::vector<std::string> list_partitioned_children(ObjectStore& store,
                                                    const std::string& parent_key);  // Blocks.
 
-inline std::string format_name_key(const std::string& object) {
-  return join_key(kShardNamesKey, compute_name_hash(object));
-}
-
+// In a WriterRecord, this key and format_checkpoint_key() stand for every revision of their digest.
 inline std::string format_location_key(const Sha256Digest& payload_sha256) {
-  return join_key(kShardLocationsKey, format_hex(payload_sha256));
+  return join_key(kShardCopiesKey, format_hex(payload_sha256));
 }
 
 inline std::string format_recompressed_key(const Sha256Digest& sha256) {

@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "archive/shards/legacy_shards.h"
 #include "archive/shards/shard_index.h"
 #include "archive/shards/shard_locations.h"
 #include "archive/shards/shard_versions.h"
@@ -14,7 +13,7 @@ namespace {
 // The records of a version that does not decide its name.
 struct InactiveVersion {
   std::string intent_key;
-  std::string put_key;  // Or that of a legacy record. Empty while the put is pending.
+  std::string put_key;  // Empty while the put is pending.
   bool is_superseded = false;
   std::optional<ShardEntry> entry;
 };
@@ -54,12 +53,8 @@ class ShardScanner {
   }
 
   void read_names() {
-    const std::vector<std::string> legacy_hashes = list_legacy_names(store_);
-    std::map<std::string, NameVersions> names = list_all_versions(store_);
-    for (const std::string& name_hash : legacy_hashes) names.try_emplace(name_hash);
+    const std::map<std::string, NameVersions> names = list_all_versions(store_);
     for (auto& [name_hash, state] : read_durable_states(store_, names)) {
-      if (!state.version.empty() && std::ranges::binary_search(legacy_hashes, name_hash))
-        versions_.push_back({.put_key = join_key(kShardNamesKey, name_hash), .is_superseded = true});
       add_inactive_versions(name_hash, names.at(name_hash), state);
       if (state.entry) scan_.entries.emplace(state.entry->object, *state.entry);
     }
@@ -270,14 +265,12 @@ class ShardScanner {
 // A record goes before what it refers to, except that a version's last record names its index key.
 int get_removal_phase(const std::string& key) {
   if (key.starts_with(kShardVersionsKey)) return key.ends_with(kIntentRecordSuffix) ? 1 : 2;
-  if (key.starts_with(kShardNamesKey)) return 2;
   return is_content_key(key) && !key.starts_with(kShardCheckpointsKey) ? 3 : 0;
 }
 
 void remove_key(ObjectStore& store, const std::string& key) {
   if (key.starts_with(kShardDataKey)) return store.remove_object(key);
-  if (key.starts_with(kShardCopiesKey) || key.starts_with(kShardLocationsKey))
-    return remove_location(store, key);
+  if (key.starts_with(kShardCopiesKey)) return remove_location(store, key);
   store.remove_record(key);
 }
 
@@ -306,9 +299,8 @@ void remove_unused_keys(ObjectStore& store, const std::vector<std::string>& keys
 }
 
 bool is_content_key(const std::string& key) {
-  return std::ranges::any_of(
-      std::array{kShardCopiesKey, kShardLocationsKey, kShardDataKey, kShardCheckpointsKey},
-      [&](const char* parent_key) { return key.starts_with(parent_key); });
+  return std::ranges::any_of(std::array{kShardCopiesKey, kShardDataKey, kShardCheckpointsKey},
+                             [&](const char* parent_key) { return key.starts_with(parent_key); });
 }
 
 }  // namespace obt

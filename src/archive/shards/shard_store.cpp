@@ -5,7 +5,6 @@
 #include <mutex>
 
 #include "archive/shards/checkpoint_reader.h"
-#include "archive/shards/legacy_shards.h"
 #include "archive/shards/shard_deletion.h"
 #include "archive/shards/shard_payload.h"
 #include "archive/shards/shard_recompression.h"
@@ -60,35 +59,21 @@ Content load_or_store_delta(ObjectStore& store, const Content& content, const Ba
   return load_record<Content>(store, key).value_or(content);
 }
 
-// A version would hide the legacy record. One exists, or another put may create one, once the upgrade has
-// ended.
-std::optional<ShardEntry> commit_beside_outdated_gateways(ObjectStore& store, const ShardEntry& entry,
-                                                          const ShardWriteGuard& guard) {
-  if (!list_outdated_gateways(store).empty()) {
-    std::optional<ShardEntry> replaced_entry = replace_legacy_name(store, entry);
-    if (!list_outdated_gateways(store).empty() &&
-        list_name_versions(store, compute_name_hash(entry.object)).empty())
-      return replaced_entry;
-  }
-  return commit_shard_version(store, entry, {}, &guard);
-}
-
 // Returns the entry that it has replaced.
 std::optional<ShardEntry> commit_shard(ObjectStore& store, ShardEntry& entry, EncodedShard encoded,
                                        const ShardWriteGuard& guard) {
   Content& content = entry.content;
   content.can_be_base = !encoded.file.index.empty();
-  if (content.can_be_base) store_checkpoint(store, {content, std::move(encoded.file.index)}, guard);
+  if (content.can_be_base) store_checkpoint(store, {content, std::move(encoded.file.index)});
   if (encoded.is_zstd_stream ||
       encoded.file.zstd_body_bytes > kMinimumRecompressibleFraction * content.payload_bytes)
     request_recompression(store, content);
-  return guard.needs_legacy_keys() ? commit_beside_outdated_gateways(store, entry, guard)
-                                   : commit_shard_version(store, entry, {}, &guard);
+  return commit_shard_version(store, entry, {}, &guard);
 }
 
 Content store_shard(ObjectStore& store, const ShardUpload& upload, const ShardEncoder& encoder) {
   ShardEntry entry{upload.object, {.is_directory = upload.is_directory}, upload.time};
-  std::optional<ShardWriteGuard> guard(std::in_place, store, upload.wait_for_lock);
+  std::optional<ShardWriteGuard> guard(std::in_place, store);
   std::optional<ShardWriteGuard> checkpoint_guard;
   EncodedShard encoded = store_encoded_shard(store, encoder, entry.content, *guard);
   const bool is_encoded_twice = encoded.has_uncoded_floats;  // The tensors begin after the sample.
@@ -97,7 +82,7 @@ Content store_shard(ObjectStore& store, const ShardUpload& upload, const ShardEn
     EncodedFile file =
         store_shard_payload(store, open_shard_file(store, entry.content),
                             {BlockMethod::kZstd, std::min(upload.thread_count, count_encoder_threads())},
-                            checkpoint, checkpoint_guard.emplace(store, upload.wait_for_lock));
+                            checkpoint, checkpoint_guard.emplace(store));
     entry.content = checkpoint;
     encoded = {std::move(file)};
   }
@@ -114,7 +99,7 @@ Content store_shard(ObjectStore& store, const ShardUpload& upload, const ShardEn
 
 Content store_small_shard(ObjectStore& store, const ShardUpload& upload, ByteView bytes) {
   const BufferedShard shard = encode_small_shard(bytes);
-  if (upload.may_inline && shard.encoded.file.index.empty() && list_outdated_gateways(store).empty()) {
+  if (upload.may_inline && shard.encoded.file.index.empty()) {
     ShardEntry entry{upload.object, {.is_directory = upload.is_directory}, upload.time, /*is_inline=*/true};
     describe_shard_payload(entry.content, shard.encoded, shard.payload.size(), compute_sha256(shard.payload));
     if (const std::optional<ShardEntry> previous_entry = commit_shard_version(store, entry, shard.payload))
@@ -172,9 +157,9 @@ std::optional<Content> find_shard(ObjectStore& store, const std::string& object)
     return record ? std::optional(select_recompressed_content(store, record->content)) : std::nullopt;
   }
   const std::string stream = *Path(object).begin();
-  const std::optional<RevisionName> name = parse_revision_name(stream.substr(stream.rfind('-') + 1));
+  const std::string digest = stream.substr(stream.rfind('-') + 1);
   std::optional<CheckpointRecord> record =
-      name ? find_checkpoint(store, parse_digest(name->digest)) : std::nullopt;
+      is_digest(digest) ? find_checkpoint(store, parse_digest(digest)) : std::nullopt;
   if (!record) return std::nullopt;
   record->content.is_directory = false;  // A retained base is not unpacked.
   return record->content;

@@ -12,9 +12,8 @@ struct ShardUpload {
   ByteSource source;
   int thread_count = 0;  // For encoding. 0: only the caller's thread.
   std::optional<WallTime> time;
-  LockWaiter wait_for_lock;
   std::optional<std::uint64_t> size_bytes;
-  bool may_inline = false;  // Every gateway reads inline payloads.
+  bool may_inline = false;  // Whether a small payload goes into its name record.
 };
 
 // These implement the methods of Archive with the same names.

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "archive/shards/legacy_shards.h"
-
 namespace obt {
 namespace {
 
@@ -22,7 +20,7 @@ void add_version_record(std::map<std::string, NameVersions>& names, const std::s
   const std::size_t suffix_index = child.rfind('.');
   if (suffix_index == std::string::npos) return;
   const std::optional<RevisionName> name = parse_revision_name(child.substr(0, suffix_index));
-  if (!name || name->revision.empty()) return;
+  if (!name) return;
   const std::string_view suffix = std::string_view(child).substr(suffix_index);
   if (suffix == kIntentRecordSuffix) names[name->digest][name->revision].has_intent = true;
   if (suffix == kPutRecordSuffix) names[name->digest][name->revision].has_put = true;
@@ -33,9 +31,7 @@ void add_version_record(std::map<std::string, NameVersions>& names, const std::s
 std::optional<ShardEntry> load_put_record(ObjectStore& store, const std::string& name_hash,
                                           const std::string& version) {
   try {
-    return load_record<ShardEntry>(store, version.empty()
-                                              ? join_key(kShardNamesKey, name_hash)
-                                              : format_version_key(name_hash, version, kPutRecordSuffix));
+    return load_record<ShardEntry>(store, format_version_key(name_hash, version, kPutRecordSuffix));
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kMalformedData) throw;
     const std::optional<ShardEntry> intent = find_intent(store, name_hash, version);
@@ -59,8 +55,7 @@ std::optional<NameState> read_listed_state(ObjectStore& store, const std::string
     }
     if (!entry->object.empty()) return NameState{version, std::move(entry)};
   }
-  std::optional<ShardEntry> entry = load_put_record(store, name_hash, /*version=*/"");
-  return entry ? std::optional(NameState{.entry = std::move(entry)}) : std::nullopt;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -72,21 +67,16 @@ std::string format_version_key(const std::string& name_hash, const std::string& 
 }
 
 std::string format_entry_key(const ShardEntry& entry) {
-  return entry.version.empty()
-             ? format_name_key(entry.object)
-             : format_version_key(compute_name_hash(entry.object), entry.version, kPutRecordSuffix);
+  return format_version_key(compute_name_hash(entry.object), entry.version, kPutRecordSuffix);
 }
 
 std::string format_tombstone_key(const ShardEntry& entry) {
-  return format_version_key(compute_name_hash(entry.object),
-                            entry.version.empty() ? kLegacyVersion : entry.version, kTombstoneSuffix);
+  return format_version_key(compute_name_hash(entry.object), entry.version, kTombstoneSuffix);
 }
 
 std::string get_version_owner(const std::string& version) { return version.substr(version.find('-') + 1); }
 
-std::uint64_t get_put_number(const ShardEntry& entry) {
-  return entry.version.empty() ? convert_to_put_number(entry.put_time) : parse_revision_number(entry.version);
-}
+std::uint64_t get_put_number(const ShardEntry& entry) { return parse_revision_number(entry.version); }
 
 // The time orders a version after those that a restored store has lost, and that a backup still has.
 std::string create_shard_version(ObjectStore& store, const NameVersions& versions,
@@ -119,17 +109,8 @@ std::map<std::string, NameVersions> list_all_versions(ObjectStore& store) {
   return names;
 }
 
-// A version replaces a legacy record, so the versions are listed second.
-std::map<std::string, NameVersions> list_all_names(ObjectStore& store) {
-  const std::vector<std::string> legacy_hashes = list_legacy_names(store);
-  std::map<std::string, NameVersions> names = list_all_versions(store);
-  for (const std::string& name_hash : legacy_hashes) names.try_emplace(name_hash);
-  return names;
-}
-
 std::optional<ShardEntry> find_intent(ObjectStore& store, const std::string& name_hash,
                                       const std::string& version) {
-  if (version.empty()) return std::nullopt;
   return load_intact_record<ShardEntry>(store, format_version_key(name_hash, version, kIntentRecordSuffix));
 }
 
@@ -157,11 +138,7 @@ std::map<std::string, NameState> read_durable_states(ObjectStore& store,
   store.run_jobs(jobs);
   std::set<std::string> keys;
   for (const auto& [name_hash, state] : states) {
-    if (!state.version.empty()) {
-      keys.insert(format_partition_key(kShardVersionsKey, name_hash));
-    } else if (state.entry) {
-      keys.insert(kShardNamesKey);
-    }
+    if (!state.version.empty()) keys.insert(format_partition_key(kShardVersionsKey, name_hash));
   }
   for (const std::string& key : keys) store.sync_records(key);
   return states;

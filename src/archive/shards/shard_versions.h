@@ -3,8 +3,8 @@
 //
 // A put creates VERSION.intent and then VERSION.put, where VERSION exceeds every version that it has listed.
 // Whoever creates an empty VERSION.put first has aborted that put. A deletion creates VERSION.deleted for the
-// version that it has read. The highest version that is committed or deleted decides, and without one the
-// name's legacy record does. The collector removes only lower versions.
+// version that it has read. The highest version that is committed or deleted decides. The collector removes
+// only lower versions.
 #pragma once
 
 #include "archive/shards/shard_records.h"
@@ -14,8 +14,6 @@ namespace obt {
 inline constexpr std::string_view kIntentRecordSuffix = ".intent";
 inline constexpr std::string_view kPutRecordSuffix = ".put";
 inline constexpr std::string_view kTombstoneSuffix = ".deleted";
-// The version in the key of a legacy record's tombstone. It is lower than that of any put.
-inline constexpr const char* kLegacyVersion = "0000000000000000-legacy";
 
 struct VersionRecords {
   bool has_intent = false;
@@ -29,7 +27,7 @@ struct VersionRecords {
 using NameVersions = std::map<std::string, VersionRecords>;
 
 struct NameState {
-  std::string version;              // The one that decides. Empty if the legacy record does.
+  std::string version;              // The one that decides. Empty if there is none.
   std::optional<ShardEntry> entry;  // Absent if the shard is deleted, or was never put.
 
   bool operator==(const NameState&) const = default;
@@ -37,11 +35,11 @@ struct NameState {
 
 std::string format_version_key(const std::string& name_hash, const std::string& version,
                                std::string_view suffix);
-std::string format_entry_key(const ShardEntry& entry);  // Of its put, or of its legacy record.
+std::string format_entry_key(const ShardEntry& entry);  // Of its put.
 std::string format_tombstone_key(const ShardEntry& entry);
 std::string get_version_owner(const std::string& version);  // The staging name of its put.
 // A put has a higher number than each put, of any name, that had ended before its commit, whatever the clocks
-// say. The number of a legacy entry comes from its time, and is 0 without one.
+// say. The puts of releases before 0.4.0 have the number 0.
 std::uint64_t get_put_number(const ShardEntry& entry);
 
 // The remaining functions block and throw Error.
@@ -49,10 +47,8 @@ std::string create_shard_version(ObjectStore& store, const NameVersions& version
                                  std::optional<WallTime> put_time);
 NameVersions list_name_versions(ObjectStore& store, const std::string& name_hash);
 std::map<std::string, NameVersions> list_all_versions(ObjectStore& store);  // By name hash.
-// Also has each name with only a legacy record.
-std::map<std::string, NameVersions> list_all_names(ObjectStore& store);
 
-// Returns nullopt if the intent is absent or damaged, or `version` is empty.
+// Returns nullopt if the intent is absent or damaged.
 std::optional<ShardEntry> find_intent(ObjectStore& store, const std::string& name_hash,
                                       const std::string& version);
 // `versions` is a listing of the name. Throws kMalformedData if the record that decides is damaged.

@@ -1,7 +1,6 @@
 #include "custody/store/custody_store.h"
 
 #include "custody/store/disk_space.h"
-#include "custody/store/migration/store_migration.h"
 #include "custody/store/payload/fragment_writer.h"
 #include "custody/store/payload/ingest_pipeline.h"
 #include "custody/store/scrubber.h"
@@ -284,7 +283,6 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
 
 std::unique_ptr<CustodyStore> open_custody_store(const StoreOptions& options, FileSystem& file_system,
                                                  EventLoop& loop) {
-  migrate_store(file_system, options.directory);
   return std::make_unique<JournaledStore>(options, file_system, loop);
 }
 

@@ -6,6 +6,8 @@
 #include "archive/publication/archive.h"
 #include "base/platform/posix_file_system.h"
 #include "base/platform/system_random.h"
+#include "migration/archive_migration.h"
+#include "migration/migrated_view.h"
 #include "programs/cli/commands.h"
 #include "programs/cli/standard_output.h"
 #include "programs/cli/text_format.h"
@@ -77,19 +79,19 @@ ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
       config.store = std::filesystem::weakly_canonical(std::filesystem::absolute(config.store));
     if (config.endpoint.empty()) config.endpoint = configured.endpoint;
     while (config.endpoint.ends_with('/')) config.endpoint.pop_back();
-    return open_archive(config, "copy", file_system, random)->get_object_store();
+    return open_object_store(config, "copy", file_system, random);
   };
-  const auto source = open_store(options.source);
-  const auto destination = open_store(options.destination);
-  const bool is_same_service =
-      !source->is_remote() || options.source.endpoint == options.destination.endpoint;
+  MigratedView source(open_store(options.source));
+  GuardedStore destination(open_store(options.destination));
+  const bool is_same_service = !source.is_remote() || options.source.endpoint == options.destination.endpoint;
   if (is_same_service &&
       (Path(options.destination.store) / "").native().starts_with((Path(options.source.store) / "").native()))
     throw UsageError(fmt::format("the destination {} is within the source", options.destination.store));
-  if (!destination->is_remote() && !configured.store.empty() &&
+  if (!destination.is_remote() && !configured.store.empty() &&
       options.destination.store == std::filesystem::weakly_canonical(configured.store))
     check_restoring_user(global.load_cluster());
-  const ArchiveCopyResult result = copy_archive(*source, *destination);
+  migrate_archive(source);
+  const ArchiveCopyResult result = copy_archive(source, destination, migrate_archive);
   for (const std::string& error : result.errors) fmt::print(stderr, "obt: not copied: {}\n", error);
   if (global.use_json) {
     print_json({{"copied_count", result.copied_count},

@@ -10,6 +10,8 @@
 #include "custody/ledger/disk_probe.h"
 #include "custody/ledger/gateway_handover.h"
 #include "custody/messaging/disk_monitor.h"
+#include "migration/archive_migration.h"
+#include "migration/journal_migration.h"
 #include "roles/common/plan_broadcast.h"
 #include "roles/common/plan_issuer.h"
 #include "roles/gateway/gateway_role.h"
@@ -27,6 +29,7 @@ constexpr Duration kAnnouncementDuration = 2s;
 
 std::unique_ptr<CustodyStore> open_store(const EngineEnvironment& environment, ProblemRegistry& problems) {
   const NodeConfig& node = environment.cluster.get_node(environment.self);
+  migrate_journal(environment.file_system, node.data_directory);
   std::unique_ptr<CustodyStore> store =
       open_custody_store({.directory = node.data_directory,
                           .use_ingest_threads = environment.use_ingest_threads,
@@ -234,8 +237,8 @@ class NodeEngine final : public Engine {
       disk_probe_.emplace(agent_.context, agent_.peers, agent_.ledger, agent_.signals);
     }
     if (agent_.context.is_gateway(environment.self)) {
-      archive_monitor_ =
-          std::make_unique<ArchiveMonitor>(agent_.context, *environment.archive->get_object_store());
+      archive_monitor_ = std::make_unique<ArchiveMonitor>(
+          agent_.context, *environment.archive->get_object_store(), migrate_archive);
       receipt_issuer_.emplace(agent_.context, agent_.peers, agent_.router, *archive_monitor_);
       const auto restore_spill = [this] {
         if (archive_monitor_->is_store_identified())

@@ -141,15 +141,6 @@ TEST_P(ShardCollectionTest, PutOfContentThatIsBeingDeletedKeepsItsOwnCopy) {
   EXPECT_EQ(count_payloads(), 1);
 }
 
-TEST_P(ShardCollectionTest, PutOfContentThatAnOutdatedCollectorHasLockedFails) {
-  store->create_record(join_key(kShardIndexersKey, "old"), wrap_record({}));
-  const std::string key = format_location_key(put_bytes("a", as_bytes("content")).payload_sha256);
-  store->create_record(kShardLockKey, encode_record(CollectorLock{"old+1", {compute_crc32c(as_bytes(key))}}));
-  EXPECT_THAT([this] { put_bytes("b", as_bytes("content")); },
-              throws_error(ErrorCode::kUnavailable, "archive node old is deleting"));
-  EXPECT_FALSE(find_shard(*store, "b"));
-}
-
 TEST_P(ShardCollectionTest, DeletionSparesALaterPut) {
   put_bytes("a", as_bytes("content"));
   const std::vector<ShardEntry> entries = list_shards(*store, "");
@@ -184,11 +175,10 @@ TEST_P(ShardCollectionTest, KeepsTheKeysOfAPausedWriterUntilItsGatewayIsDecommis
   EXPECT_EQ(count_payloads(), 0);
 }
 
-TEST_P(ShardCollectionTest, RestartFinishesARecordedDeletionAndReleasesTheLock) {
+TEST_P(ShardCollectionTest, RestartFinishesARecordedDeletion) {
   for (const char* object : {"a", "b"}) put_bytes(object, as_bytes(object));
   store->create_record(join_key(kShardRetirementsKey, store->create_staging_name()),
                        encode_record(Retirement{list_shards(*store, ""), WallTime(1s)}));
-  store->create_record(kShardLockKey, encode_record(CollectorLock{store->create_staging_name()}));
   put_bytes("b", as_bytes("b"), WallTime(2s));
   restart_gateway();
   collection->recover_interrupted_work({"a"});

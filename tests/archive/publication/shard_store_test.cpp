@@ -118,26 +118,14 @@ TEST_P(ShardStoreTest, ListsAPrefixWithoutReadingOtherNames) {
   }
 }
 
-TEST_P(ShardStoreTest, ListsTheShardsOfAGatewayThatWritesNoIndex) {
+TEST_P(ShardStoreTest, IndexingRestoresALostIndexKey) {
   const auto archive = open_gateway("a");
   const auto store = archive->get_object_store();
-  index_shards(*store, "a");
-  store->create_record(format_name_key("set/1"), encode_record(ShardEntry{"set/1"}));
-  EXPECT_FALSE(archive->are_gateways_upgraded({"a", "b"}));
-  EXPECT_THAT(list_shards(*store, "set/", {"a", "b"}), testing::SizeIs(1));
-  index_shards(*store, "b");
-  EXPECT_TRUE(archive->are_gateways_upgraded({"a", "b"}));
-  EXPECT_THAT(list_shards(*store, "set/", {"a", "b"}), testing::SizeIs(1));
-}
-
-TEST_P(ShardStoreTest, DeletesAShardWhoseLegacyRecordIsDamaged) {
-  const auto archive = open_gateway("a");
-  const auto store = archive->get_object_store();
-  store->create_record(format_name_key("set/1"), as_bytes("damaged"));
-  EXPECT_THROW(list_shards(*store, ""), Error);
-  const ShardEntry entry = find_entry_for_deletion(*store, "set/1", WallTime()).value();
-  record_shard_deletion(*store, store->create_staging_name(), {{entry}, WallTime()});
-  EXPECT_THAT(list_shards(*store, ""), testing::IsEmpty());
+  put_shard(*archive, "set/1", as_bytes("content"));
+  store->remove_record(format_index_key(find_shard_entry(*store, "set/1").value()));
+  ASSERT_THAT(list_shards(*store, "set/"), testing::IsEmpty());
+  index_shards(*store);
+  EXPECT_THAT(list_shards(*store, "set/"), testing::SizeIs(1));
 }
 
 TEST_P(ShardStoreTest, KeepsReplacedContentForPullsUnderWay) {

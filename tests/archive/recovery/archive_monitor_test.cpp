@@ -21,7 +21,7 @@ TEST_F(ArchiveMonitorTest, GatewayStartsOnAFullStoreAndCanFreeIt) {
   store->create_record(key, as_bytes(std::string(kMebibyte, 'a')));
   store_disk.set_capacity(store_disk.get_used_bytes());
 
-  ArchiveMonitor monitor(get_agent().context, *store);
+  ArchiveMonitor monitor(get_agent().context, *store, [](ObjectStore&) {});
   ASSERT_TRUE(monitor.get_obstacle());
   EXPECT_THAT(monitor.get_obstacle()->message, testing::HasSubstr("No space left"));
   store->remove_object(key);

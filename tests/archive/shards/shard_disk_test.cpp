@@ -65,8 +65,6 @@ TEST_P(ShardDiskTest, DeletionFreesAFullDiskAndSparesPulledContent) {
   const std::vector<ShardEntry> entries = list_shards(*archive.store, "");
   ShardUsage usage;
   usage.add_content(entries.front().content);
-  archive.store->create_record(join_key(kShardIndexersKey, "a"),
-                               wrap_record({}));  // From before the upgrade.
   archive.disk.set_capacity(archive.disk.get_used_bytes());
   delete_shards(
       *archive.store, entries, WallTime(1s), [&] { return usage; }, [](const auto&...) { ADD_FAILURE(); });

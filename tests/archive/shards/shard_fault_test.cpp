@@ -49,7 +49,6 @@ class ShardFaultRun {
 
   void run_and_check() {
     for (const char* name : kGatewayNames) {
-      index_shards(*open_store(name), name);
       restart_gateway(name);
       for (int index = 0; index < 2; ++index) scheduler_.add_task([this, name] { run_client(name); });
       scheduler_.add_task([this, name] { run_collector(name); });

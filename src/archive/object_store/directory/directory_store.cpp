@@ -186,8 +186,6 @@ class DirectoryStore final : public ObjectStore {
   }
 
   void remove_object(const std::string& key) override {
-    if (layouts_.has_added_archives() && !options_.needs_whole_archives(*this))
-      layouts_.remove_added_archives();
     Path path = get_path(key);
     if (!file_system_.get_status(path)) {
       // An earlier call may have failed after its rename.
@@ -245,7 +243,7 @@ class DirectoryStore final : public ObjectStore {
   Path get_staged_directory(const StagedObject& object) const {
     Path path = get_staging_path(object.staging_name);
     if (!is_published_key(object.descriptor.key)) return path;
-    // A gateway of release 0.3.0 must find nothing at staging/STAGING_NAME/NAME.
+    // Release 0.3.0 staged at staging/STAGING_NAME/NAME, so the two paths must differ.
     return path / (get_object_name(object.descriptor.key) == kStagedDirectoryName
                        ? kAlternativeStagedDirectoryName
                        : kStagedDirectoryName);
@@ -658,8 +656,6 @@ class DirectoryStore::Writer final : public ObjectWriter {
       file_system_.create_directory(temporary_directory);
       store_.layouts_.save_layout(object_, file_.get_members(), *tar_file, temporary_directory / "layout");
       if (store_.options_.collects_tar_layouts) store_.layouts_.collect_layouts();
-      if (store_.options_.needs_whole_archives(store_))
-        store_.layouts_.add_whole_archive(object_.descriptor, staged_path_, temporary_directory / "archive");
     }
     return compute_tree_fingerprint(packer.get_entries());
   }

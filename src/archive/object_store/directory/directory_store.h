@@ -11,8 +11,6 @@ struct DirectoryStoreOptions {
   // Users delete objects without remove_object(), so the store looks for the tar layouts that they leave.
   bool collects_tar_layouts = false;
   bool mirrors_records = false;  // Each record survives the loss of one disk block.
-  // Whether release 0.3.0, which reads no tar layouts, may share the store.
-  std::function<bool(ObjectStore&)> needs_whole_archives = [](ObjectStore&) { return false; };
 };
 
 // Does no I/O. Directories are created on first use.

@@ -12,9 +12,6 @@ namespace {
 
 constexpr const char* kLayoutsKey = "layouts";
 constexpr const char* kWholeArchivesKey = "tars";  // Releases up to 0.3.0 kept the whole archive there.
-// Has an empty directory SHA256-MODIFICATION_STAMP for each child of kWholeArchivesKey that a layout
-// duplicates.
-constexpr const char* kAddedArchivesKey = "tars/added";
 
 using SizeField = std::array<std::uint8_t, sizeof(std::uint64_t)>;
 
@@ -185,58 +182,6 @@ void TarLayoutStore::remove_layouts(const std::string& key) {
   if (!file_system_.get_status(directory)) return;
   file_system_.remove_path(directory);
   file_system_.sync_directory(directory.parent_path());
-}
-
-void TarLayoutStore::add_whole_archive(const ObjectDescriptor& descriptor, const Path& path,
-                                       const Path& temporary_path) {
-  const Path archive_path = store_root_ / kWholeArchivesKey / format_hex(descriptor.sha256);
-  if (!file_system_.get_status(archive_path)) {
-    const auto file =
-        file_system_.open_file(temporary_path, OpenMode::kCreateIfMissing, CacheMode::kBuffered);
-    Sha256Hasher hasher;
-    std::uint64_t size_bytes = 0;
-    if (const auto reader = open_reader(descriptor, path)) {
-      reader->write_range({0, UINT64_MAX}, [&](ByteView bytes) {
-        hasher.append_bytes(bytes);
-        file->write_at(size_bytes, bytes);
-        size_bytes += bytes.size();
-      });
-    }
-    if (hasher.get_digest() != descriptor.sha256)
-      throw Error(ErrorCode::kUnavailable, "{} was modified during its verification", path.string());
-    file->sync_data();
-    const std::uint64_t stamp =
-        file_system_.get_status(temporary_path).value_or(FileStatus()).modification_stamp;
-    create_directories_durably(file_system_, store_root_ / kAddedArchivesKey /
-                                                 fmt::format("{}-{}", format_hex(descriptor.sha256), stamp));
-    try {
-      file_system_.rename_path(temporary_path, archive_path, RenameMode::kNoReplace);
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kAlreadyExists) throw;
-    }
-  }
-  file_system_.sync_directory(archive_path.parent_path());
-}
-
-bool TarLayoutStore::has_added_archives() const {
-  return file_system_.get_status(store_root_ / kAddedArchivesKey).has_value();
-}
-
-// Release 0.3.0 replaces an archive when it publishes the same one, which changes the stamp.
-void TarLayoutStore::remove_added_archives() {
-  try {
-    for (const std::string& name : file_system_.list_directory(store_root_ / kAddedArchivesKey)) {
-      const std::string digest = name.substr(0, name.find('-'));
-      const Path path = store_root_ / kWholeArchivesKey / digest;
-      const std::optional<FileStatus> status = file_system_.get_status(path);
-      if (status && !status->is_directory && name == fmt::format("{}-{}", digest, status->modification_stamp))
-        file_system_.remove_path(path);
-    }
-    file_system_.sync_directory(store_root_ / kWholeArchivesKey);
-    file_system_.remove_path(store_root_ / kAddedArchivesKey);
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound) throw;  // Another thread or gateway was faster.
-  }
 }
 
 // An object moves from staging/ to its key, so they are tested in that order.

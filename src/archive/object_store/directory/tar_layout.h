@@ -54,12 +54,6 @@ class TarLayoutStore {
   // call. No other TarLayoutStore may save layouts below the same root.
   void collect_layouts();
 
-  // Stores the archive of the directory at `path`, which has a layout, as release 0.3.0 reads it.
-  void add_whole_archive(const ObjectDescriptor& descriptor, const Path& path, const Path& temporary_path);
-  bool has_added_archives() const;
-  void
-  remove_added_archives();  // It keeps those that release 0.3.0 wrote, whose directories have no layouts.
-
  private:
   Path get_key_directory(const std::string& key) const;
   bool is_layout_in_use(const Path& path) const;

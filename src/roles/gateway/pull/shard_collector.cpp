@@ -96,8 +96,8 @@ void ShardCollector::start_pass() {
   if (collection_.has_candidates()) get_usage = create_usage_reader();  // No other pass deletes.
   const auto run_pass = [=, this, positions = pulls_.get_log_positions()] {
     if (is_collector) remove_obsolete_lookup_markers(store_, positions);
-    if (active_gateways != recovered_gateways_ && collection_.recover_interrupted_work(active_gateways))
-      recovered_gateways_ = active_gateways;
+    if (active_gateways != recovered_gateways_) collection_.recover_interrupted_work(active_gateways);
+    recovered_gateways_ = active_gateways;
     if (is_collector && knows_all_pulls) return collection_.run_pass(get_usage);
     collection_.discard_candidates();
     if (is_collector) collection_.load_retirements();

@@ -1,12 +1,11 @@
 #include "roles/gateway/pull/shard_indexer.h"
 
-#include "archive/shards/legacy_shards.h"
+#include "archive/shards/shard_index.h"
 
 namespace obt {
 namespace {
 
 constexpr Duration kStoreCheckInterval = 250ms;
-constexpr Duration kGatewayCheckInterval = 10s;
 
 }  // namespace
 
@@ -16,14 +15,9 @@ ShardIndexer::ShardIndexer(NodeContext& context, ObjectStore& store, std::functi
 }
 
 JobAttempt ShardIndexer::prepare_indexing() {
-  const GatewayNames gateways = list_gateway_names(context_.cluster);
-  job_.schedule_attempt(gateways == indexed_gateways_ ? kGatewayCheckInterval : kStoreCheckInterval);
-  if (gateways == indexed_gateways_ || !is_store_ready_()) return {};
-  return {[this, gateways, name = context_.get_name(context_.self)] {
-            update_outdated_gateways(store_, gateways);
-            index_shards(store_, name);
-          },
-          [this, gateways] { indexed_gateways_ = gateways; }};
+  if (is_store_ready_()) return {[this] { index_shards(store_); }};
+  job_.schedule_attempt(kStoreCheckInterval);
+  return {};
 }
 
 }  // namespace obt

@@ -82,15 +82,12 @@ void ShardServer::look_up_contents(std::span<IssuedTicket> tickets, const std::s
   get_object_store().run_jobs(jobs);
 }
 
-// A gateway of an earlier version would send the provisional content.
-void ShardServer::mark_provisional_tickets(std::span<IssuedTicket* const> tickets,
-                                           const GatewayNames& gateways) const {
+void ShardServer::mark_provisional_tickets(std::span<IssuedTicket* const> tickets) const {
   std::vector<BlockingJob> jobs;
   for (IssuedTicket* ticket : tickets) {
     if (!ticket->content || ticket->payload_plan) continue;
-    jobs.emplace_back([this, ticket, &gateways] {
-      ticket->is_provisional = has_recompression_job(get_object_store(), *ticket->content) &&
-                               archive_.are_gateways_upgraded(gateways);
+    jobs.emplace_back([this, ticket] {
+      ticket->is_provisional = has_recompression_job(get_object_store(), *ticket->content);
       // The job may have ended since the lookup.
       if (!ticket->is_provisional && ticket->content->compression == Compression::kZstd)
         ticket->content = select_recompressed_content(get_object_store(), *ticket->content);

@@ -24,7 +24,7 @@ class ShardServer {
   // thread-safe.
   void look_up_contents(std::span<IssuedTicket> tickets, const std::string& node_name) const;
   // Marks the tickets whose shards await recompression. Blocks, and is thread-safe.
-  void mark_provisional_tickets(std::span<IssuedTicket* const> tickets, const GatewayNames& gateways) const;
+  void mark_provisional_tickets(std::span<IssuedTicket* const> tickets) const;
   // Claims the visible pushes that the tickets restore, and resets the content of those that were deleted
   // first. `claim` says where the tickets are logged. Blocks, and is thread-safe.
   void claim_restored_files(std::span<IssuedTicket> tickets, RestoreClaim claim) const;

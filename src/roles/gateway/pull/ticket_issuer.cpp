@@ -187,7 +187,6 @@ std::optional<PullRecord> TicketIssuer::propose_record() {
     }
   }
   propose_contents(record);
-  if (!record.tickets.empty()) gateway_names_ = list_gateway_names(context_.cluster);
   return record.empty() ? std::nullopt : std::optional(std::move(record));
 }
 
@@ -319,7 +318,7 @@ void TicketIssuer::complete_record(PullRecord& record) const {
     if (!ticket.content) new_tickets.push_back(&ticket);
   }
   shards_.look_up_contents(record.tickets, node_config_.name);
-  shards_.mark_provisional_tickets(new_tickets, gateway_names_);
+  shards_.mark_provisional_tickets(new_tickets);
   std::vector<BlockingJob> jobs;
   for (IssuedTicket& ticket : record.final_tickets) {
     if (ticket.content && !ticket.request.content)

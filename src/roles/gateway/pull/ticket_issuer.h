@@ -118,7 +118,6 @@ class TicketIssuer final : private LogClient<PullRecord> {
   std::map<TransferId, PullOutcome> outcomes_;
   std::map<TransferId, InboxSequence> presence_changes_;
   std::set<TransferId> finalized_ids_;
-  GatewayNames gateway_names_;  // For complete_record(), which cannot read the cluster on its thread.
 };
 
 }  // namespace obt

@@ -7,6 +7,6 @@ namespace obt {
 
 // Blocks. Does nothing unless the store has version 1. Until its last step, an atomic rename, the version 1
 // files are unchanged, so an interrupted migration starts again.
-void migrate_store(FileSystem& file_system, const Path& data_directory);
+void migrate_journal(FileSystem& file_system, const Path& data_directory);
 
 }  // namespace obt

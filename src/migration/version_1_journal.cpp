@@ -1,4 +1,4 @@
-#include "custody/store/migration/version_1_journal.h"
+#include "migration/version_1_journal.h"
 
 #include <cstring>
 

@@ -1,9 +1,9 @@
-#include "custody/store/migration/store_migration.h"
+#include "migration/journal_migration.h"
 
 #include <spdlog/spdlog.h>
 
-#include "custody/store/migration/version_1_journal.h"
 #include "custody/store/payload/payload_index.h"
+#include "migration/version_1_journal.h"
 
 namespace obt {
 namespace {
@@ -61,7 +61,7 @@ void add_record_backup(FileSystem& file_system, const Path& data_directory, cons
 
 }  // namespace
 
-void migrate_store(FileSystem& file_system, const Path& data_directory) {
+void migrate_journal(FileSystem& file_system, const Path& data_directory) {
   const JournalFiles files(file_system, data_directory);
   std::optional<Version1Journal> journal = read_version_1_journal(file_system, files);
   if (!journal) return;
