@@ -417,7 +417,7 @@ components:
       name: idempotency_key
       in: query
       schema: {type: string, maxLength: 256}
-      description: A retry returns the first transfer, or 409 if its stream, name or content differs.
+      description: A retry returns the first transfer, or 409 if its stream, name or content differs. On an archive node, each `node` has its own keys, and so has each shard below a `prefix`.
     node_filter: {name: node, in: query, schema: {type: string}, description: Only this orbital node.}
     stream_filter: {name: stream, in: query, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, default: 10000}, description: 0 lists all.}
@@ -481,7 +481,6 @@ components:
         single_copy_bytes: {type: integer, format: int64, description: Bytes on one machine only.}
         blocked_by: {type: string, nullable: true, description: The predecessor that it waits for.}
         report_time: {type: string, format: date-time, nullable: true, description: When the other end last reported.}
-        awaits_shard_check: {type: boolean, description: "Only in the reply to a repeated pull in orbit: the shard may have been replaced. If so, the node pulls it again in its next contact."}
         abandon_command: {type: string, description: Only in the status of a failed transfer.}
         next_pass:
           description: Omits the passes of unreachable stations, and the rest of a pass that has been cut off.

@@ -6,7 +6,7 @@ A known bug at the start of the round.
 
 **Cause.** The node compared only the stream and the name.
 
-**Fix.** A node that reaches a gateway asks it for the shard's current SHA-256, and submits a new pull if that differs. Later submissions to the
+**First fix, since removed.** A node that reaches a gateway asks it for the shard's current SHA-256, and submits a new pull if that differs. Later submissions to the
 stream wait behind the question.
 
 Without a reply, the node's state is the same whether or not the shard was replaced. It then returns the first transfer with `awaits_shard_check`,
@@ -22,5 +22,6 @@ conditional transfer would give each retry another id.
 **Cost.** A repeated pull takes one round trip, and up to 3 s at the end of a contact or with a gateway of 0.3.0. Between contacts it writes one record.
 `--wait` does not wait for the deferred check.
 
-**Tests.** `test_keyed_pull_in_a_contact_delivers_a_replaced_shard_once`, `test_keyed_pull_between_contacts_requests_a_replaced_shard` and
-`test_abandonment_cancels_the_check_of_a_repeated_pull`. `test_keyed_pull_between_contacts_does_not_succeed_with_a_replaced_shard` is expected to fail.
+**Now.** The answer still depended on whether the node was in a contact. So [the contract changed](../pull-keys.md): in orbit a key always returns its first transfer.
+
+**Test.** `test_key_in_orbit_returns_its_first_transfer_and_whether_its_file_exists`.

@@ -3,6 +3,7 @@
 #include "base/core/parallel_jobs.h"
 #include "format/content/containers/input_stream.h"
 #include "format/manifest/push_names.h"
+#include "roles/common/idempotency_keys.h"
 
 namespace obt {
 namespace {
@@ -118,7 +119,7 @@ std::vector<BatchItem> parse_items(const ApiCall& call, const std::string& text)
 
 void check_reply(const BatchItem& item, const TransferStatus& status) {
   item.content ? check_push_reply(status, item.submission, compute_sha256(*item.content))
-               : check_pull_reply(status, item.submission, item.destination);
+               : check_pull_reply(status, item.submission);
 }
 
 // Returns without waiting for the reply. Returns whether the item may have been refused.
@@ -126,8 +127,11 @@ bool submit_item(const ApiCall& call, const BatchItem& item, ReplyList& replies)
   const bool may_miss_deadline =
       item.submission.deadline && item.submission.if_infeasible == InfeasiblePolicy::kRefuse;
   if (!item.content) {
-    if (const auto holder = find_by_key(call.node.get_catalog(), item.submission.idempotency_key))
-      check_reply(item, *holder);
+    // The catalog's memory may not hold the transfers of all items at once.
+    if (call.node.get_self().role == Role::kOrbital) {
+      if (const auto holder = read_key_holder(call.node.get_catalog(), item.submission.idempotency_key))
+        check_reply(item, *holder);
+    }
     return replies.run_operation(call.node, [&](Engine& engine, const auto& callback) {
       engine.submit_pull(item.destination, item.submission, callback, callback);
     }) || may_miss_deadline;
@@ -151,17 +155,19 @@ std::vector<Reply> submit_items(const ApiCall& call, std::vector<BatchItem>& ite
   const auto get_queue = [&](std::size_t index) {
     return std::tie(items[index].destination, items[index].submission.stream);
   };
-  std::set<std::string_view> keys;
+  const bool is_gateway = call.node.get_self().role == Role::kArchive;
+  std::set<std::string> keys;
   std::optional<Error> last_error;
   try {
     for (std::size_t index = 0; index < items.size(); ++index) {
       Submission& submission = items[index].submission;
       submission.has_batch_failed = list->has_failed;
-      const bool repeats_key =
-          !submission.idempotency_key.empty() && !keys.insert(submission.idempotency_key).second;
+      const std::string key = is_gateway ? format_ground_request_key(submission, items[index].destination)
+                                         : submission.idempotency_key;
+      const bool repeats_key = !submission.idempotency_key.empty() && !keys.insert(key).second;
       // A gateway rejects a ground request together with its successors only for the same node and stream.
-      const bool ends_queue = call.node.get_self().role == Role::kArchive && index + 1 < items.size() &&
-                              get_queue(index) != get_queue(index + 1);
+      const bool ends_queue =
+          is_gateway && index + 1 < items.size() && get_queue(index) != get_queue(index + 1);
       if ((submit_item(call, items[index], *list) || repeats_key || ends_queue) &&
           list->wait_until_complete(call.node))
         break;
@@ -207,6 +213,7 @@ HttpResponse submit_batch(const ApiCall& call) {
       http_status = to_http_status(error->get_code());
     } else {
       statuses.push_back(std::get<TransferStatus>(std::move(reply)));
+      mark_vanished_file(call, statuses.back());
     }
   }
   HttpResponse response = make_listing_response(

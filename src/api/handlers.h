@@ -76,6 +76,8 @@ HttpResponse revoke_token(const ApiCall& call);
 HttpResponse submit_batch(const ApiCall& call);
 
 // status_handlers.cpp
+// Sets is_deleted if a visible file of this node's archive or inbox no longer exists.
+void mark_vanished_file(const ApiCall& call, TransferStatus& status);
 HttpResponse list_transfers(const ApiCall& call);
 HttpResponse show_transfer(const ApiCall& call);
 HttpResponse list_events(const ApiCall& call);

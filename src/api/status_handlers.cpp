@@ -84,21 +84,25 @@ bool is_absent_from_store(const ApiCall& call, const TransferStatus& status) {
   return is_absent.get();
 }
 
-void mark_vanished_push(const ApiCall& call, TransferStatus& status) {
-  if (status.direction != Direction::kPush || get_reported_state(status) != TransferState::kVisible ||
+}  // namespace
+
+void mark_vanished_file(const ApiCall& call, TransferStatus& status) {
+  const bool is_in_inbox =
+      call.node.get_self().role == Role::kOrbital && status.direction == Direction::kPull;
+  const bool is_in_archive =
+      call.node.get_self().role == Role::kArchive && status.direction == Direction::kPush;
+  if (!(is_in_inbox || is_in_archive) || get_reported_state(status) != TransferState::kVisible ||
       status.is_deleted || is_supply_stream(status.stream))
     return;
   try {
     status.is_deleted = is_absent_from_store(call, status);
-    if (status.is_deleted)
+    if (status.is_deleted && is_in_archive)
       status.reason = {ReasonCode::kObjectMissing, "it was published, but is no longer in the store"};
   } catch (const Error& error) {
     status.reason = {ReasonCode::kStoreUnavailable,
                      fmt::format("the file's existence was not checked: {}", error.what())};
   }
 }
-
-}  // namespace
 
 HttpResponse list_transfers(const ApiCall& call) {
   Overview overview = collect_overview(call);
@@ -142,8 +146,7 @@ HttpResponse show_transfer(const ApiCall& call) {
                 call.node.get_self().name, call.id_text);
   }
   const FleetView fleet = collect_fleet_view(call);
-  if (call.node.get_self().role == Role::kArchive && fleet.snapshot.store_error.empty())
-    mark_vanished_push(call, statuses.front());
+  if (fleet.snapshot.store_error.empty()) mark_vanished_file(call, statuses.front());
   JsonWriter transfer =
       describe_current_transfer(std::move(statuses.front()), fleet, call.token, CustodianDetail::kRanges);
   transfer.add_field("time", fleet.snapshot.time);

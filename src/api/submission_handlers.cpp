@@ -94,11 +94,11 @@ HttpResponse pull_shard(const ApiCall& call) {
   const NodeId destination = get_pull_destination(call);
   require_record_space(call, /*pull_count=*/1);
   prepare_pull(call, submission, destination);
-  call.node.get_catalog().load_idempotency_key(submission.idempotency_key);
-  const auto status = call.request_status([&](Engine& engine, const auto&... callbacks) {
+  auto status = call.request_status([&](Engine& engine, const auto&... callbacks) {
     engine.submit_pull(destination, submission, callbacks...);
   });
-  check_pull_reply(status, submission, destination);
+  check_pull_reply(status, submission);
+  mark_vanished_file(call, status);
   return make_submission_response(call, status);
 }
 

@@ -1,18 +1,15 @@
 #include "api/submission_steps.h"
 
-#include <thread>
-
 #include "api/authorization.h"
 #include "base/config/text_values.h"
 #include "format/manifest/restore_path.h"
 #include "roles/common/command_log.h"
-#include "roles/common/transfer_factory.h"
+#include "roles/common/idempotency_keys.h"
 
 namespace obt {
 namespace {
 
 constexpr Duration kRestoreLookupTimeout = 2s;
-constexpr Duration kPullLogPollInterval = 20ms;
 
 // Runs `lookup` on a worker thread, so that a stalled store holds the caller for `timeout` at most.
 std::variant<bool, Error> run_store_lookup(NodeRuntime& node, Duration timeout,
@@ -45,10 +42,11 @@ bool is_unknown_push(const ApiCall& call, const RestorePath& path) {
   return std::holds_alternative<bool>(reply) && std::get<bool>(reply);
 }
 
-[[noreturn]] void throw_key_conflict(const TransferStatus& existing, std::string_view field) {
+[[noreturn]] void throw_key_conflict(const Submission& submission, const TransferStatus& existing,
+                                     std::string_view field) {
   throw Error(ErrorCode::kAlreadyExists,
               "idempotency_key '{}' belongs to transfer {}, which has a different {}",
-              existing.idempotency_key, to_string(existing.id), field);
+              submission.idempotency_key, to_string(existing.id), field);
 }
 
 // Restores have several spellings. `latest` repeats only `latest`, because it may name a newer file by now.
@@ -65,82 +63,22 @@ bool is_same_restore(const TransferStatus& status, const RestorePath& path) {
 }
 
 void check_same_submission(const TransferStatus& status, Direction direction, const Submission& submission) {
-  if (status.direction != direction) throw_key_conflict(status, "direction");
-  if (status.stream != submission.stream) throw_key_conflict(status, "stream");
+  if (status.direction != direction) throw_key_conflict(submission, status, "direction");
+  if (status.stream != submission.stream) throw_key_conflict(submission, status, "stream");
   if (status.name == submission.name || status.requested_name == submission.name) return;
   const std::optional<RestorePath> path = parse_restore_path(submission.name);
-  if (!path || !is_same_restore(status, *path)) throw_key_conflict(status, "name");
+  if (!path || !is_same_restore(status, *path)) throw_key_conflict(submission, status, "name");
 }
 
-// The new keys of a token with prefixes belong to their stream, so that it neither sees nor takes those of
-// other streams. A retry with another token finds the first transfer in either scope.
-std::string select_key_scope(const ApiCall& call, const Submission& submission) {
-  std::string stream_key = fmt::format("@{}/{}", submission.stream, submission.idempotency_key);
-  if (find_by_key(call.node.get_catalog(), stream_key)) return stream_key;
-  if (!call.token.is_restricted()) return submission.idempotency_key;
-  const std::optional<TransferStatus> holder =
-      find_by_key(call.node.get_catalog(), submission.idempotency_key);
-  return holder && holder->stream == submission.stream ? submission.idempotency_key : stream_key;
-}
-
-std::string wait_for_pull_log_name(const ApiCall& call, NodeId orbital_node) {
-  for (const auto deadline = std::chrono::steady_clock::now() + kStoreTimeout;;) {
-    std::optional<std::string> name;
-    call.node.run_on_engine([&](Engine& engine) { name = engine.find_pull_log_name(orbital_node); });
-    if (name) return *std::move(name);
-    if (std::chrono::steady_clock::now() >= deadline) {
-      throw Error(ErrorCode::kUnavailable,
-                  "the archive's store has not confirmed the request (the pull log was not read within {} "
-                  "s), but may have it; repeat it with the same idempotency key",
-                  to_seconds(kStoreTimeout));
-    }
-    std::this_thread::sleep_for(kPullLogPollInterval);
-  }
-}
-
-// `obt pull --to` sends KEY/NODE_NAME, or KEY/NODE_NAME/SHA256 for each shard of a data set. NODE_NAME stands
-// for the destination's id, so the returned key has the name of its pull log instead, or @ID if that key
-// belongs to a node that the destination has replaced. Both differ from `key` only after such a change.
-std::string resolve_node_key(const ApiCall& call, const std::string& key, NodeId destination) {
-  const std::string node_name = call.node.read_cluster([&](const ClusterConfig& cluster) {
-    const NodeConfig* node = cluster.find_node(destination);
-    return node != nullptr && node->role == Role::kOrbital ? node->name : "";
-  });
-  constexpr std::size_t kDigestSuffixBytes = 1 + 2 * sizeof(Sha256Digest);
-  std::string_view prefix = key;
-  if (!prefix.ends_with('/' + node_name) && key.size() > kDigestSuffixBytes &&
-      key[key.size() - kDigestSuffixBytes] == '/')
-    prefix.remove_suffix(kDigestSuffixBytes);
-  if (node_name.empty() || !prefix.ends_with('/' + node_name)) return key;
-  const std::string suffix = key.substr(prefix.size());
-  prefix.remove_suffix(node_name.size());
-
-  const Catalog& catalog = call.node.get_catalog();
-  const auto is_held_by_destination = [&](const std::string& candidate) {
-    const std::optional<TransferStatus> holder = find_by_key(catalog, candidate);
-    return holder && holder->orbital_node == destination;
-  };
-  std::string id_key = fmt::format("{}@{}{}", prefix, destination, suffix);
-  // A gateway with a new disk attributes the former id's pulls to the destination, so id_key has precedence.
-  if (is_held_by_destination(key)) return is_held_by_destination(id_key) ? id_key : key;
-  std::string log_key = fmt::format("{}{}{}", prefix, wait_for_pull_log_name(call, destination), suffix);
-  if (is_held_by_destination(id_key)) return id_key;
-  if (log_key != key && is_held_by_destination(key)) return key;  // The log may have been read only now.
-  const std::optional<TransferStatus> holder = find_by_key(catalog, log_key);
-  return holder && holder->orbital_node != destination ? id_key : log_key;
-}
-
-// Loads the list of the key's pulls into memory, and gives the submission the key of the last one. The engine
-// continues from there with the current log. Returns whether the key has a pull.
-bool select_pull_key(const ApiCall& call, Submission& submission) {
-  bool has_pull = false;
-  std::string next_key = submission.idempotency_key;
-  while (const auto pull = find_by_key(call.node.get_catalog(), next_key)) {
-    check_same_submission(*pull, Direction::kPull, submission);
-    submission.idempotency_key = std::exchange(next_key, format_successor_key(pull->id));
-    has_pull = true;
-  }
-  return has_pull;
+// A gateway resolves the key again when it appends to the pull log. This result only rejects a request early.
+std::optional<TransferStatus> find_repeated_pull(const ApiCall& call, const Submission& submission,
+                                                 NodeId destination) {
+  if (submission.idempotency_key.empty()) return std::nullopt;
+  if (call.node.get_self().role != Role::kArchive)
+    return read_key_holder(call.node.get_catalog(), submission.idempotency_key);
+  return resolve_idempotency_key(call.node.get_catalog(), submission,
+                                 GroundDestination{destination, {call.get_name_lookup()(destination)}})
+      .transfer;
 }
 
 std::optional<Sha256Digest> find_shard_digest(const ApiCall& call, const std::string& name) {
@@ -159,15 +97,14 @@ std::optional<Sha256Digest> find_shard_digest(const ApiCall& call, const std::st
 void prepare_pull(const ApiCall& call, Submission& submission, NodeId destination) {
   validate_object_name(submission.name);
   const bool is_gateway = call.node.get_self().role == Role::kArchive;
-  const bool has_key = !submission.idempotency_key.empty();
-  if (is_gateway && has_key)
-    submission.idempotency_key = resolve_node_key(call, submission.idempotency_key, destination);
-  const bool is_repeated = has_key && select_pull_key(call, submission);
+  const std::optional<TransferStatus> pull = find_repeated_pull(call, submission, destination);
+  if (pull) check_same_submission(*pull, Direction::kPull, submission);
   if (!submission.name.starts_with(kRestorePrefix)) {
-    if (is_gateway && has_key) submission.shard_sha256 = find_shard_digest(call, submission.name);
+    if (is_gateway && !submission.idempotency_key.empty())
+      submission.shard_sha256 = find_shard_digest(call, submission.name);
     return;
   }
-  if (is_repeated) return;
+  if (pull) return;
   const std::optional<RestorePath> path = parse_restore_path(submission.name);
   // Earlier releases stored shards below kRestorePrefix.
   if (path ? is_gateway && is_unknown_push(call, *path)
@@ -182,13 +119,12 @@ Submission read_submission(const ApiCall& call, const QueryParameters& parameter
     throw Error(ErrorCode::kInvalidArgument, "keep_latest applies only to pushes");
   submission.token_name = call.token.name;
   submission.stream_prefixes = call.token.stream_prefixes;
-  if (!submission.idempotency_key.empty()) submission.idempotency_key = select_key_scope(call, submission);
+  if (!submission.idempotency_key.empty() && call.node.get_self().role != Role::kArchive) {
+    const KeyResolution resolution = resolve_idempotency_key(call.node.get_catalog(), submission);
+    submission.idempotency_key =
+        resolution.transfer ? resolution.transfer->idempotency_key : resolution.new_key;
+  }
   return submission;
-}
-
-std::optional<TransferStatus> find_by_key(const Catalog& catalog, const std::string& key) {
-  catalog.load_idempotency_key(key);
-  return catalog.find_by_idempotency_key(key);
 }
 
 void require_record_space(const ApiCall& call, std::size_t pull_count) {
@@ -227,13 +163,12 @@ void check_push_reply(const TransferStatus& status, const Submission& submission
   if (status.state == TransferState::kRefused) return;
   check_same_submission(status, Direction::kPush, submission);
   if (submission.size_bytes && submission.size_bytes != status.content->size_bytes)
-    throw_key_conflict(status, "content size");
-  if (sha256 && sha256 != status.content->sha256) throw_key_conflict(status, "content");
+    throw_key_conflict(submission, status, "content size");
+  if (sha256 && sha256 != status.content->sha256) throw_key_conflict(submission, status, "content");
 }
 
-void check_pull_reply(const TransferStatus& status, const Submission& submission, NodeId destination) {
+void check_pull_reply(const TransferStatus& status, const Submission& submission) {
   check_same_submission(status, Direction::kPull, submission);
-  if (status.orbital_node != destination) throw_key_conflict(status, "node");
 }
 
 }  // namespace obt

@@ -6,8 +6,8 @@
 
 namespace obt {
 
-std::optional<TransferStatus> find_by_key(const Catalog& catalog, const std::string& key);  // May block.
-// Parses `parameters`, and checks them against the token's stream prefixes.
+// Parses `parameters`, and checks them against the token's stream prefixes. In orbit, the idempotency key
+// becomes the stored one.
 Submission read_submission(const ApiCall& call, const QueryParameters& parameters, Direction direction);
 PushStart begin_push(const ApiCall& call, const Submission& submission);
 void cancel_push_on_error(const ApiCall& call, const std::shared_ptr<PushWriter>& writer,
@@ -19,7 +19,7 @@ NodeId get_pull_destination(const ApiCall& call);
 // These throw kAlreadyExists if `status` is another transfer that has the submission's idempotency key.
 void check_push_reply(const TransferStatus& status, const Submission& submission,
                       const std::optional<Sha256Digest>& sha256);
-void check_pull_reply(const TransferStatus& status, const Submission& submission, NodeId destination);
+void check_pull_reply(const TransferStatus& status, const Submission& submission);
 
 // Throws kStorageExhausted if the records of these pulls would take the reserve of an orbital node's journal.
 void require_record_space(const ApiCall& call, std::size_t pull_count);

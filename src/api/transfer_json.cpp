@@ -83,7 +83,6 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
     transfer.add_field("is_deleted", status.is_deleted);
     if (status.is_order_unproven) transfer.add_field("order_proven", false);
   }
-  if (status.awaits_shard_check) transfer.add_field("awaits_shard_check", true);
   if (!status.path.empty()) transfer.add_field("path", status.path);
   return transfer;
 }

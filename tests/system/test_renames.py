@@ -167,17 +167,7 @@ def test_new_gateway_disk_does_not_repeat_a_keyed_pull_of_a_replacement(cluster)
 
 
 @on_directory_store
-@pytest.mark.parametrize(
-    "is_gateway_wiped",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(strict=True, reason="the former id's pull is attributed to the new id"),
-        ),
-    ],
-    ids=["same_disk", "new_disk"],
-)
+@with_gateway_disks
 def test_keyed_pull_is_requested_for_a_replacement_before_its_first_contact(cluster, is_gateway_wiped):
     cluster.run_command("archive-1", "put", write_random_file(cluster.directory / "shard"), "shard")
     former_request = deliver_keyed_shard(cluster)
@@ -188,9 +178,6 @@ def test_keyed_pull_is_requested_for_a_replacement_before_its_first_contact(clus
 
 
 @on_directory_store
-@pytest.mark.xfail(
-    strict=True, reason="whether the client hashes a long key depends on the node name's length"
-)
 def test_long_key_matches_after_a_rename_to_a_longer_name(cluster):
     key = "k" * 184  # With /sat-01 and a shard's digest, it has the maximum of 256 bytes.
     pull_data_set(cluster, "a", key)

@@ -18,9 +18,6 @@ class SummaryTable {
   const NodeSummary* find_summary(NodeId node) const {
     return entries_.contains(node) ? &entries_.at(node).summary : nullptr;
   }
-  bool has_reported_version(NodeId node) const {  // The releases before 0.3.0 report none.
-    return entries_.contains(node) && !entries_.at(node).summary.version.empty();
-  }
 
  private:
   // The monotonic clock keeps ages and offsets right when this node's wall clock steps.

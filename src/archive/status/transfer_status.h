@@ -47,7 +47,6 @@ struct TransferStatus {
   bool is_superseded = false;
   std::string requested_name;  // Of a restore, whose `name` becomes the key of its file. Empty before 0.4.0.
   bool awaits_ticket = false;  // On a gateway: a pull from orbit that ground requests may not yet follow.
-  bool awaits_shard_check = false;  // Only in the reply to a repeated pull, so it is not encoded.
 
   bool operator==(const TransferStatus&) const = default;
   OBT_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority, deadline, state,

@@ -38,7 +38,9 @@ void MessageRouter::dispatch_messages(const MessageOrigin& origin, ByteView mess
 }
 
 void MessageRouter::dispatch_message(const MessageOrigin& origin, std::uint64_t type, ByteView body) {
-  if (type > convert_to_varint(MessageType::kMaximum)) return;
+  if (type > convert_to_varint(MessageType::kMaximum) ||
+      type == convert_to_varint(MessageType::kRetiredShardCheck))
+    return;
   const auto handler = handlers_.find(static_cast<MessageType>(type));
   // A beacon can be replayed, so it may only ask for data or carry a signed plan.
   if (handler == handlers_.end() ||

@@ -47,7 +47,7 @@ enum class MessageType {
   kGroundProbeReply,
   kGatewayComparison,
   kPlanChunk,
-  kShardCheck,
+  kRetiredShardCheck,  // A satellite of 0.4.0 sends it, and continues after 3 s without a reply.
   kWithheldPullList,
   kMaximum = kWithheldPullList,
 };

@@ -20,7 +20,6 @@ bool is_stored_intact(ApiClient& client, const Json& shard) {
     return client.list_shards({{"name", shard["object"]}, {"verify", "true"}}).at(0)["sha256"] ==
            shard["sha256"];
   } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::kInvalidArgument) return true;  // Release 0.3.0 has no `verify`.
     if (error.get_code() != ErrorCode::kNotFound) throw;
     return false;
   }
@@ -77,8 +76,6 @@ void pull_data_set(ClientSession& session, const Submission& submission, const J
       Submission item = submission;
       item.name = shards[index]["object"];
       item.prefix_bytes = submission.name.size();
-      if (!item.idempotency_key.empty())
-        item.idempotency_key += '/' + format_hex(compute_sha256(as_bytes(item.name)));
       items.push_back(ApiClient::format_batch_pull(item, node_name));
     }
     const std::size_t expected_count = transfers.size() + items.size();

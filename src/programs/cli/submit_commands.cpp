@@ -1,9 +1,7 @@
 // obt push, pull and put.
 #include <set>
 
-#include "api/parameters.h"
 #include "base/config/csv_table.h"
-#include "format/manifest/hash_chain.h"
 #include "programs/cli/commands.h"
 #include "programs/cli/data_sets.h"
 #include "programs/cli/shard_commands.h"
@@ -94,18 +92,14 @@ ExitStatus report_submission(ClientSession& session, Json transfer,
     fmt::print(stderr, "Accepted as {}. Interrupting the wait does not stop it.\n",
                transfer["id"].get<std::string>());
   }
-  const bool awaits_shard_check = transfer.contains("awaits_shard_check");
-  if (awaits_shard_check) {
-    fmt::print(stderr,
-               "obt: {} cannot check now whether the shard was replaced; if it was, the node pulls it again "
-               "in its next contact\n",
-               session.node.name);
-  }
   const ExitStatus status = run_after_acceptance([&] {
     if (awaits_admission) wait_for_admission(session.client, transfer);
     return finish_submission(session, transfer, wait_deadline);
   });
-  if (awaits_shard_check) transfer["awaits_shard_check"] = true;
+  if (transfer["direction"] == "pull" && transfer.value("is_deleted", false)) {
+    fmt::print(stderr, "obt: {} was delivered and has been deleted; a new idempotency key pulls it again\n",
+               transfer["path"].get<std::string>());
+  }
   session.print_result(transfer, format_transfer_details(transfer, session.node.name));
   return status;
 }
@@ -157,20 +151,9 @@ ExitStatus finish_ground_requests(ClientSession& session, Json& transfers,
   return status;
 }
 
-// A valid key that has no room for its suffixes is hashed. pull_data_set() appends a digest for each shard.
-// The archive node's resolve_node_key() parses these suffixes.
-std::string derive_node_key(const SubmitOptions& options, const std::string& node_name) {
-  const std::string& key = options.idempotency_key;
-  const std::size_t suffix_bytes =
-      1 + node_name.size() + (options.name.ends_with('/') ? 1 + 2 * sizeof(Sha256Digest) : 0);
-  const bool needs_hash =
-      key.size() <= kMaximumIdempotencyKeyBytes && key.size() + suffix_bytes > kMaximumIdempotencyKeyBytes;
-  return (needs_hash ? format_hex(compute_sha256(as_bytes(key))) : key) + '/' + node_name;
-}
-
 ExitStatus request_from_ground(ClientSession& session, const SubmitOptions& options) {
   const auto wait_deadline = options.get_wait_deadline();
-  Submission submission = options.create_submission();
+  const Submission submission = options.create_submission();
   const std::set<NodeId> destinations = parse_destinations(session.cluster, options.destinations);
   const Json shards = options.name.ends_with('/') ? list_shards(session, options.name) : Json();
   if (shards.is_array() && shards.empty())
@@ -179,7 +162,6 @@ ExitStatus request_from_ground(ClientSession& session, const SubmitOptions& opti
   const ExitStatus status = run_after_acceptance([&] {
     for (const NodeId id : destinations) {
       const std::string& name = session.cluster.get_node(id).name;
-      if (!options.idempotency_key.empty()) submission.idempotency_key = derive_node_key(options, name);
       if (shards.is_null()) {
         transfers.push_back(session.client.pull_shard(submission, name));
       } else {

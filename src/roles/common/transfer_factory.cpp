@@ -23,11 +23,7 @@ Manifest TransferFactory::create_manifest(NodeId orbital_node, Direction directi
                                           const Submission& submission) {
   validate_stream_name(submission.stream);
   (direction == Direction::kPush ? validate_file_name : validate_object_name)(submission.name);
-  const TransferId id{to_dtn_time_ms(context_.get_wall_time()), ++last_nonce_};
-  const bool is_keyed_ground_request = orbital_node != context_.self && !submission.idempotency_key.empty();
-  return {.id = is_keyed_ground_request ? embed_key_hash({id.creation_ms, id.nonce << 8 * kKeyHashBytes},
-                                                         submission.idempotency_key)
-                                        : id,
+  return {.id = {to_dtn_time_ms(context_.get_wall_time()), ++last_nonce_},
           .orbital_node = orbital_node,
           .direction = direction,
           .stream = submission.stream,
@@ -47,13 +43,11 @@ std::uint64_t TransferFactory::allocate_submission_index() {
 
 TransferId embed_key_hash(TransferId id, const std::string& idempotency_key) {
   const Sha256Digest digest = compute_sha256(as_bytes(idempotency_key));
-  id.nonce >>= 8 * kKeyHashBytes;
+  if ((id.nonce & kKeyedNonceBit) != 0) id.nonce >>= 8 * kKeyHashBytes;
   for (const std::uint8_t byte : std::span(digest).first(kKeyHashBytes))
     id.nonce = id.nonce << 8 | byte | kKeyedNonceBit;
   return id;
 }
-
-std::string format_successor_key(const TransferId& id) { return "replaces/" + to_string(id); }
 
 std::string derive_ground_request_key(const Manifest& request) {
   if ((request.id.nonce & kKeyedNonceBit) == 0) return "";

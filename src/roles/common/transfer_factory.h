@@ -31,10 +31,7 @@ std::uint32_t select_segment_bytes(const NodeContext& context, NodeId orbital_no
 // Equal for the ground requests of one stream with one idempotency key. Empty for a request without a key.
 std::string derive_ground_request_key(const Manifest& request);
 
-// Replaces the key's hash in the id of a keyed ground request.
+// Gives the id of a ground request the hash of its stored key, in place of any earlier one.
 TransferId embed_key_hash(TransferId id, const std::string& idempotency_key);
-
-// The ground requests of one key form a list. This is the key of the one after `id`.
-std::string format_successor_key(const TransferId& id);
 
 }  // namespace obt

@@ -1,7 +1,6 @@
 #include "roles/gateway/gateway_role.h"
 
 #include "format/content/payload/byte_codecs.h"
-#include "roles/gateway/pull/shard_check_responder.h"
 #include "roles/station/push/survey_responder.h"
 
 namespace obt {
@@ -57,7 +56,6 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       std::bind_front(&PublicationDriver::handle_recovery, &publication_));
   connect_pushes();
   connect_pulls();
-  serve_shard_checks(agent_.context, agent_.router, archive);
 }
 
 void GatewayRole::connect_commands() {

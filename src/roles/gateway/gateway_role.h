@@ -45,7 +45,6 @@ class GatewayRole final : public TransferEndpoint {
   void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
                     ErrorCallback error_callback) override;
   PublicationDriver& get_publication() { return publication_; }
-  PullSource& get_pulls() { return pulls_; }
   std::vector<NodeSummary> list_summaries() const override;
   StationOutages list_station_outages() const override { return eta_corrector_.list_station_outages(); }
   bool is_out_of_service(NodeId node) const override { return decommissions_.is_out_of_service(node); }

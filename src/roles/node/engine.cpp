@@ -162,9 +162,6 @@ class NodeEngine final : public Engine {
   void refresh_catalog(const std::string& node_name, std::function<void()> callback) override {
     get_publication().refresh_catalog(node_name, std::move(callback));
   }
-  std::optional<std::string> find_pull_log_name(NodeId orbital_node) override {
-    return get_role<GatewayRole>("pull --to", "an archive node").get_pulls().find_log_name(orbital_node);
-  }
   void commit_changes(std::function<void()> callback) override {
     agent_.ledger.commit_changes(std::move(callback));
   }

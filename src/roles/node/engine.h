@@ -106,9 +106,6 @@ class Engine {
   virtual std::map<std::string, std::uint64_t> list_log_ends() = 0;
   // Archive nodes only. Calls back when the catalog has what other gateways have logged for that node so far.
   virtual void refresh_catalog(const std::string& node_name, std::function<void()> callback) = 0;
-  // Archive nodes only. The name of the node's pull log, which a rename does not change. It is nullopt until
-  // this process has read that log.
-  virtual std::optional<std::string> find_pull_log_name(NodeId orbital_node) = 0;
   // Stations only: a draining station takes no new custody and hands over what it holds.
   // Returns whether the gateways have yet to record that it is drained.
   virtual bool set_draining(bool is_draining) = 0;

@@ -59,12 +59,12 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
 }
 
 void OrbitalRole::submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
-                              ErrorCallback error_callback) {
+                              ErrorCallback) {
   if (orbital_node != agent_.context.self) {
     throw Error(ErrorCode::kInvalidArgument, "only an archive node can request a pull for node {}",
                 agent_.context.get_name(orbital_node));
   }
-  pull_intake_.submit_pull(submission, std::move(callback), std::move(error_callback));
+  inbox_.submit_pull(submission, callback);
 }
 
 void OrbitalRole::abandon_transfer(const Abandonment& request, StatusCallback callback, ErrorCallback) {

@@ -10,7 +10,6 @@
 #include "roles/orbital/bases/base_reporter.h"
 #include "roles/orbital/bases/base_supplier.h"
 #include "roles/orbital/pull/offer_receiver.h"
-#include "roles/orbital/pull/pull_intake.h"
 #include "roles/orbital/pull/pull_planner.h"
 #include "roles/orbital/push/claim_revoker.h"
 #include "roles/orbital/push/downlink_selector.h"
@@ -105,7 +104,6 @@ class OrbitalRole final : public TransferEndpoint {
   ClaimRevoker revoker_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.auditor, bypass_};
   OfferReceiver offers_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
                         catalog_,       statuses_,    inbox_};
-  PullIntake pull_intake_{agent_.context, agent_.peers, agent_.router, catalog_, inbox_};
   PullReserver pull_reserver_{agent_.context.loop, agent_.ledger, statuses_, schedule_, inbox_, inbox_space_};
   PullPlanner pull_planner_{agent_.context, *agent_.link,       agent_.peers,   agent_.router, agent_.ledger,
                             statuses_,      inbox_.get_queue(), pull_reserver_, inbox_space_};

@@ -75,21 +75,13 @@ TEST_F(PromiseCheckerTest, DetectsSecondPublication) {
   expect_violation("integrity", "second publication");
 }
 
-TEST_F(PromiseCheckerTest, ShardCheckPermitsOneMoreFileWithTheNewContent) {
+TEST_F(PromiseCheckerTest, ReplacedShardPermitsNoSecondFile) {
   ObservedFile new_file = observation.files[1];
   new_file.time = 30s;
   new_file.sequence = 3;
   observation.transfers[1].replacement_sha256 = Sha256Digest{9};
   observation.transfers[1].replacement_time = 20s;
-  observation.transfers[1].reply->awaits_shard_check = true;
-  observation.files.push_back(new_file);
-  expect_violation("integrity", "second publication");
-  observation.files.back().sha256 = new_file.sha256 = Sha256Digest{9};
-  expect_no_violation();
-  observation.transfers[1].reply->awaits_shard_check = false;
-  expect_violation("integrity", "second publication");
-  observation.transfers[1].reply->awaits_shard_check = true;
-  new_file.sequence = 4;
+  new_file.sha256 = Sha256Digest{9};
   observation.files.push_back(new_file);
   expect_violation("integrity", "second publication");
 }

@@ -49,6 +49,28 @@ struct SimulatedPullCommandTest : SimulatedFleet {
 INSTANTIATE_TEST_SUITE_P(, SimulatedPullCommandTest, testing::Values(LinkProtocol::kCompact),
                          [](const auto& test_info) { return std::string(to_string(test_info.param)); });
 
+// The gateway gets the repetition while it reads the log, or after it has dropped that pull from its memory.
+TEST_P(SimulatedPullCommandTest, KeyMatchesAPullThatIsNoLongerAmongTheRecentStatuses) {
+  simulation_case.recent_status_count = 2;
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  for (int index = 0; index < 10; ++index) add_pull(2s, 1000, kArchive);
+  add_pass(kStation, 3s, 8s);
+  add_pass(kStation, 30s, 35s);
+  scenario.events = {{1s, kKill, kOtherArchive, 18'999ms}};
+  std::vector<TransferId> ids;
+  for (const Duration time : {20s, 25s}) {
+    actions.emplace_back(time, kOtherArchive, [&](Engine& engine) {
+      engine.submit_pull(
+          kSatellite, {.stream = "shards", .name = "row-1.bin", .idempotency_key = "row-1.bin"},
+          [&](const TransferStatus& status) { ids.push_back(status.id); },
+          [](const Error& error) { ADD_FAILURE() << error.what(); });
+    });
+  }
+  actions.emplace_back(29s, kArchive,
+                       [&](Engine& engine) { EXPECT_EQ(ids, std::vector(2, get_status(engine, 0).id)); });
+  expect_all_visible();
+}
+
 TEST_P(SimulatedPullCommandTest, GroundRequestFollowsAListedPullWithoutATicket) {
   scenario.nodes.push_back({"archive-2", Role::kArchive});
   add_history_wait();

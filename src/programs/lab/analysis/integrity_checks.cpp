@@ -28,24 +28,13 @@ Sha256Digest select_expected_digest(const RunIndex& run, std::size_t row_index, 
   return file.sha256 == observed.replacement_sha256 ? file.sha256 : observed.source_sha256;
 }
 
-// A retried pull that awaits the check of its shard is followed by a pull of the new version
-// (docs/commands.md).
-bool is_from_shard_check(const RunIndex& run, std::size_t row_index, const ObservedFile& file) {
-  const ObservedTransfer& observed = run.observation.transfers[row_index];
-  const std::vector<const ObservedFile*>& files = run.rows[row_index].files;
-  const auto first_replacement = std::ranges::find_if(
-      files, [&](const ObservedFile* other) { return other->sha256 == observed.replacement_sha256; });
-  return observed.reply && observed.reply->awaits_shard_check && first_replacement != files.begin() &&
-         first_replacement != files.end() && *first_replacement == &file;
-}
-
 std::optional<std::string> find_file_defect(const RunIndex& run, std::size_t row_index,
                                             const ObservedFile& file, Findings& findings) {
   const auto is_exempt = std::bind_front(&Findings::add_exemption, &findings, Promise::kIntegrity);
   const ScenarioTransfer& transfer = run.scenario.transfers[row_index];
   const ObservedTransfer& observed = run.observation.transfers[row_index];
   if (const Sha256Digest expected_sha256 = select_expected_digest(run, row_index, file);
-      file.sha256 != expected_sha256 && !is_from_shard_check(run, row_index, file)) {
+      file.sha256 != expected_sha256) {
     return fmt::format("has sha256={}, but its source has {}", format_hex(file.sha256),
                        format_hex(expected_sha256));
   }
@@ -55,7 +44,7 @@ std::optional<std::string> find_file_defect(const RunIndex& run, std::size_t row
   if (!file.is_intact_at_end && !is_exempt(Limit::kDestroyedCopies, row_index, run.find_file_loss(file)))
     return "changed or disappeared after it became visible";
   const std::vector<const ObservedFile*>& files = run.rows[row_index].files;
-  if (&file == files.front() || is_from_shard_check(run, row_index, file)) return std::nullopt;
+  if (&file == files.front()) return std::nullopt;
   const ObservedFile& previous_file = **std::prev(std::ranges::find(files, &file));
   // A submission that is lost before its reply takes its idempotency key along, and the client repeats it.
   if (is_exempt(Limit::kForgottenFact, row_index, run.find_commit_loss(previous_file, file.time)) ||

@@ -43,18 +43,20 @@ void SimulatedNode::start_process() {
   try {
     if (config_.role == Role::kArchive)
       archive_ = open_archive(context_.cluster.archive, config_.name, file_system_, random_);
-    engine_ = create_engine({.cluster = cluster_,
-                             .self = config_.id,
-                             .initial_plan = context_.initial_plan,
-                             .keys = keys_,
-                             .loop = *loop_,
-                             .random = random_,
-                             .link_threads = *link_threads_,
-                             .file_system = file_system_,
-                             .archive = archive_.get(),
-                             .trace = this,
-                             .use_ingest_threads = false,
-                             .catalog = {.database_path = catalog_file_.get_path()}});
+    engine_ = create_engine(
+        {.cluster = cluster_,
+         .self = config_.id,
+         .initial_plan = context_.initial_plan,
+         .keys = keys_,
+         .loop = *loop_,
+         .random = random_,
+         .link_threads = *link_threads_,
+         .file_system = file_system_,
+         .archive = archive_.get(),
+         .trace = this,
+         .use_ingest_threads = false,
+         .catalog = {.database_path = catalog_file_.get_path(),
+                     .recent_count = context_.settings.recent_status_count.value_or(kRecentStatusCount)}});
   } catch (const Error&) {
     stop_process();
     throw;

@@ -157,6 +157,7 @@ struct SimulationCase {
   double duplicate_fraction = 0;
   double ground_loss_fraction = 0;
   PacketFilter packet_filter;
+  std::optional<std::size_t> recent_status_count;  // Replaces CatalogOptions::recent_count.
   Duration maximum_work_delay = 1ms;
   // The object store is on the first archive node's disk, so publication can use hard links.
   bool is_store_on_gateway_disk = false;

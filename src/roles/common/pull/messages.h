@@ -111,16 +111,6 @@ struct InboxCheck {
   OBT_FIELDS(ids, unknown_ids, sequences)
 };
 
-// From an orbital node: shards whose current content it must know. The gateway returns it, with `digests`.
-struct ShardCheck {
-  static constexpr MessageType kType = MessageType::kShardCheck;
-  static constexpr std::size_t kMaximumNameCount = 64;
-  std::map<std::uint64_t, std::string> names;                    // By nonce.
-  std::map<std::uint64_t, std::optional<Sha256Digest>> digests;  // By nonce. nullopt: no such shard exists.
-
-  OBT_FIELDS(names, digests)
-};
-
 // Between gateways: the sender has appended to the node's pull log.
 struct PullLogNotice {
   static constexpr MessageType kType = MessageType::kPullLogNotice;

@@ -1,5 +1,7 @@
 #include "roles/gateway/pull/ground_requests.h"
 
+#include <ranges>
+
 #include "roles/common/command_log.h"
 #include "roles/common/transfer_factory.h"
 
@@ -12,9 +14,7 @@ constexpr Duration kPredecessorTimeout = 3s;
 // Whether `request`, which has the pull's key, needs a new pull. Unknown content is not unchanged.
 bool is_outdated(const TransferStatus& pull, const Manifest& request,
                  const std::optional<Sha256Digest>& shard_sha256) {
-  if (pull.direction != Direction::kPull || pull.orbital_node != request.orbital_node ||
-      pull.stream != request.stream)
-    return false;
+  if (pull.direction != Direction::kPull || pull.stream != request.stream) return false;
   if (pull.reason.code == ReasonCode::kLostWithDisk) return true;
   if (!shard_sha256 || pull.name != request.name) return false;
   return pull.content ? pull.content->sha256 != shard_sha256 : pull.state == TransferState::kVisible;
@@ -24,32 +24,78 @@ bool is_outdated(const TransferStatus& pull, const Manifest& request,
 
 void GroundRequests::add_request(Manifest manifest, const Submission& submission, StatusCallback callback,
                                  ErrorCallback error_callback) {
-  Request request{{.request = std::move(manifest), .idempotency_key = submission.idempotency_key},
-                  std::move(callback),
-                  std::move(error_callback),
-                  loop_.get_time(),
-                  submission.shard_sha256,
-                  operation_count_ + 1,
-                  submission.has_batch_failed};
-  if (const auto pull = request.shard_sha256 ? std::nullopt : find_repeated_pull(request))
-    return statuses_.reply_when_durable(pull->id, request.callback);
-  requests_.push_back(std::move(request));
+  requests_.push_back({{.request = std::move(manifest)},
+                       submission,
+                       std::move(callback),
+                       std::move(error_callback),
+                       loop_.get_time(),
+                       operation_count_ + 1});
   expiry_timer_.arm_after(kStoreTimeout);
 }
 
-// Advances the request's key to the end of its list of pulls, and beyond if the last one is outdated.
-std::optional<TransferStatus> GroundRequests::find_repeated_pull(Request& request) const {
-  std::string& key = request.ticket.idempotency_key;
-  Manifest& manifest = request.ticket.request;
-  while (auto pull = key.empty() ? std::nullopt : catalog_.find_by_idempotency_key(key)) {
-    const std::string next_key = format_successor_key(pull->id);
-    if (pull->id == manifest.id ||
-        (!catalog_.find_by_idempotency_key(next_key) && !is_outdated(*pull, manifest, request.shard_sha256)))
-      return pull;
-    key = next_key;
-    manifest.id = embed_key_hash(manifest.id, key);
+// The catalog has the keys of all applied tickets, but only the recent ones in memory. A resolution therefore
+// reads the database once, and then holds until the log gets one of the keys that it has found unused.
+void GroundRequests::resolve_keys(std::size_t limit, const GroundDestination& destination) {
+  discard_stale_resolutions();
+  if (is_resolving_) return;
+  logged_keys_.clear();
+  if (last_complete_operation_ == 0) return;  // The log's name may still change.
+  std::map<TransferId, Submission> submissions;
+  for (const Request& request : requests_ | std::views::take(2 * limit)) {
+    if (request.awaits_resolution()) submissions[request.ticket.request.id] = request.submission;
   }
-  return std::nullopt;
+  if (submissions.empty()) return;
+  is_resolving_ = true;
+  const auto resolutions = std::make_shared<std::map<TransferId, KeyResolution>>();
+  loop_.submit_work(
+      WorkLane::kRequest,
+      [this, resolutions, destination, submissions = std::move(submissions)] {
+        for (const auto& [id, submission] : submissions)
+          (*resolutions)[id] = resolve_idempotency_key(catalog_, submission, destination);
+      },
+      [this, resolutions](const std::optional<Error>& error) {
+        is_resolving_ = false;
+        if (error) {
+          last_error_ = error;
+          return reject_requests();
+        }
+        apply_resolutions(std::move(*resolutions));
+      });
+}
+
+void GroundRequests::apply_resolutions(std::map<TransferId, KeyResolution> resolutions) {
+  for (Request& request : requests_) {
+    auto resolution = resolutions.extract(request.ticket.request.id);
+    if (!resolution) continue;
+    request.resolution = std::move(resolution.mapped());
+    // If an uncertain append has logged the request, its id must stay until apply_ticket() has seen it.
+    if (request.resolution->transfer && request.resolution->transfer->id == request.ticket.request.id)
+      continue;
+    request.ticket.idempotency_key = request.resolution->new_key;
+    request.ticket.request.id = embed_key_hash(request.ticket.request.id, request.ticket.idempotency_key);
+  }
+  if (!last_error_) progress_time_ = loop_.get_time();
+  schedule_proposal_();
+}
+
+void GroundRequests::discard_stale_resolutions() {
+  const auto is_logged = [this](const std::string& key) { return logged_keys_.contains(key); };
+  for (Request& request : requests_) {
+    if (!request.resolution) continue;
+    std::optional<TransferStatus>& pull = request.resolution->transfer;
+    const bool had_pull = pull.has_value();
+    if (had_pull) pull = catalog_.find_status(pull->id);
+    if ((had_pull && (!pull || pull->state == TransferState::kRefused)) ||
+        std::ranges::any_of(request.resolution->unused_keys, is_logged))
+      request.resolution.reset();
+  }
+}
+
+std::optional<TransferStatus> GroundRequests::find_repeated_pull(const Request& request) const {
+  if (!request.resolution || !request.resolution->transfer ||
+      is_outdated(*request.resolution->transfer, request.ticket.request, request.submission.shard_sha256))
+    return std::nullopt;
+  return request.resolution->transfer;
 }
 
 std::vector<IssuedTicket> GroundRequests::propose_tickets(std::size_t limit,
@@ -64,19 +110,19 @@ std::vector<IssuedTicket> GroundRequests::propose_tickets(std::size_t limit,
   std::map<std::string, bool> open_streams;  // false: its remaining requests wait for a later proposal.
   for (auto request = requests_.begin(); request != requests_.end() && tickets.size() < limit;) {
     const std::string& stream = request->ticket.request.stream;
-    const std::string& key = request->ticket.idempotency_key;
     const std::optional<TransferStatus> pull = find_repeated_pull(*request);
-    const bool lacks_content = pull && !pull->content && !is_final(pull->state) &&
-                               pull->name == request->ticket.request.name &&
+    const bool lacks_content = pull && request->submission.shard_sha256 && !pull->content &&
+                               !is_final(pull->state) && pull->name == request->ticket.request.name &&
                                pull->reason.code != ReasonCode::kAbandonmentRequested;
-    if (pull && (!request->shard_sha256 ||
-                 (last_complete_operation_ >= request->first_operation && !lacks_content))) {
+    if (pull && last_complete_operation_ >= request->first_operation && !lacks_content) {
       statuses_.reply_when_durable(pull->id, request->callback);
       request = requests_.erase(request);
       continue;
     }
     const auto [is_open, is_first] = open_streams.try_emplace(stream, true);
-    if (const auto predecessor = is_first && !pull ? find_unticketed_pull(stream) : std::nullopt) {
+    if (const auto predecessor = is_first && !pull && !request->awaits_resolution()
+                                     ? find_unticketed_pull(stream)
+                                     : std::nullopt) {
       request->wait_reason = fmt::format(
           "it must follow pull {0} of stream \"{1}\", which has no position yet (see: obt status {0}); "
           "repeat it "
@@ -89,10 +135,14 @@ std::vector<IssuedTicket> GroundRequests::propose_tickets(std::size_t limit,
           to_string(pull->id));
     }
     if (!request->wait_reason.empty()) wait_timer_.arm_at(request->submission_time + kPredecessorTimeout);
-    // A key in `keys` repeats a request of this proposal.
-    is_open->second =
-        is_open->second && !pull && request->wait_reason.empty() && (key.empty() || keys.insert(key).second);
+    const bool repeats_proposed_request =
+        request->resolution &&
+        std::ranges::any_of(request->resolution->unused_keys,
+                            [&](const std::string& key) { return keys.contains(key); });
+    is_open->second = is_open->second && !pull && request->wait_reason.empty() &&
+                      !request->awaits_resolution() && !repeats_proposed_request;
     request->is_proposed = is_open->second;
+    if (request->is_proposed) keys.insert(request->ticket.idempotency_key);
     if (request->is_proposed) tickets.push_back(request->ticket);
     ++request;
   }
@@ -128,7 +178,9 @@ void GroundRequests::begin_append() const {
     throw Error(ErrorCode::kUnavailable, "the store took more than {} s to reply", to_seconds(kStoreTimeout));
 }
 
-bool GroundRequests::accept_request(const TransferId& id) {
+bool GroundRequests::apply_ticket(const IssuedTicket& ticket) {
+  if (!requests_.empty()) logged_keys_.insert(ticket.idempotency_key);
+  const TransferId& id = ticket.request.id;
   const auto request =
       std::ranges::find(requests_, id, [](const Request& other) { return other.ticket.request.id; });
   if (request == requests_.end()) return false;
@@ -147,6 +199,10 @@ void GroundRequests::expire_requests() {
   if (requests_.empty()) return;
   const MonotonicTime expiry = std::max(requests_.front().submission_time, progress_time_) + kStoreTimeout;
   if (expiry > loop_.get_time()) return expiry_timer_.arm_at(expiry);
+  reject_requests();
+}
+
+void GroundRequests::reject_requests() {
   ProposalState state = ProposalState::kOpen;
   if (std::ranges::any_of(requests_, &Request::is_proposed))
     proposal_state_.compare_exchange_strong(state, ProposalState::kWithdrawn);
@@ -159,7 +215,7 @@ void GroundRequests::expire_requests() {
 void GroundRequests::reject_request(const Request& request, bool may_be_logged) {
   const std::string cause =
       last_error_ ? last_error_->what() : fmt::format("no reply within {} s", to_seconds(kStoreTimeout));
-  const bool has_key = !request.ticket.idempotency_key.empty();
+  const bool has_key = !request.submission.idempotency_key.empty();
   if (has_key || may_be_logged) {
     return request.error_callback(
         {ErrorCode::kUnavailable,
@@ -167,7 +223,7 @@ void GroundRequests::reject_request(const Request& request, bool may_be_logged) 
          has_key ? "repeat it with the same idempotency key"
                  : "once the store works, check with: obt status " + to_string(request.ticket.request.id)});
   }
-  if (request.has_batch_failed && std::exchange(*request.has_batch_failed, true))
+  if (request.submission.has_batch_failed && std::exchange(*request.submission.has_batch_failed, true))
     return request.error_callback({ErrorCode::kUnavailable, "an earlier item of the batch was not accepted"});
   TransferStatus status = describe_manifest(request.ticket.request);
   status.state = TransferState::kRefused;

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "archive/status/status_publisher.h"
+#include "roles/common/idempotency_keys.h"
 #include "roles/gateway/pull/pull_log.h"
 
 namespace obt {
@@ -14,46 +15,60 @@ class GroundRequests {
   // Returns a pull that the gateway lists in the stream, and that has no ticket.
   using PullFinder = std::function<std::optional<TransferId>(const std::string& stream)>;
 
-  GroundRequests(EventLoop& loop, StatusPublisher& statuses, const Catalog& catalog)
-      : loop_(loop), statuses_(statuses), catalog_(catalog) {}
+  GroundRequests(EventLoop& loop, StatusPublisher& statuses, const Catalog& catalog,
+                 std::function<void()> schedule_proposal)
+      : loop_(loop),
+        statuses_(statuses),
+        catalog_(catalog),
+        schedule_proposal_(std::move(schedule_proposal)) {}
 
   // The caller then schedules a read of the log.
   void add_request(Manifest manifest, const Submission& submission, StatusCallback callback,
                    ErrorCallback error_callback);
   void begin_operation() { ++operation_count_; }
   void record_log_end() { last_complete_operation_ = operation_count_; }
+  // Call it before each proposal. It looks the keys of the oldest requests up, on a worker thread.
+  void resolve_keys(std::size_t limit, const GroundDestination& destination);
   // The oldest requests, without numbers. It answers those that repeat a pull, and holds back those that
   // would overtake one.
   std::vector<IssuedTicket> propose_tickets(std::size_t limit, const PullFinder& find_unticketed_pull);
   // Call it on the worker thread, just before the append. Throws if a proposed request has been refused
   // since.
   void begin_append() const;
-  bool accept_request(const TransferId& id);  // The log has it. Returns false for other ids.
+  bool apply_ticket(const IssuedTicket& ticket);  // Of the log. Returns whether it accepts a request.
   void record_store_result(const std::optional<Error>& error);
 
  private:
   struct Request {
     IssuedTicket ticket;
+    Submission submission;
     StatusCallback callback;
     ErrorCallback error_callback;
     MonotonicTime submission_time;
-    std::optional<Sha256Digest> shard_sha256;
     std::uint64_t first_operation = 0;  // The first one that starts after the submission.
-    std::shared_ptr<bool> has_batch_failed;
+    std::optional<KeyResolution> resolution;
     std::string wait_reason;  // Set while it waits for an earlier pull.
     bool is_proposed = false;
     bool may_be_logged = false;  // By an earlier proposal.
+
+    bool awaits_resolution() const { return !submission.idempotency_key.empty() && !resolution; }
   };
   enum class ProposalState { kOpen, kAppending, kWithdrawn };
 
-  std::optional<TransferStatus> find_repeated_pull(Request& request) const;
+  void discard_stale_resolutions();
+  void apply_resolutions(std::map<TransferId, KeyResolution> resolutions);
+  std::optional<TransferStatus> find_repeated_pull(const Request& request) const;
   void expire_waiting_requests();
   void expire_requests();
+  void reject_requests();
   void reject_request(const Request& request, bool may_be_logged);
 
   EventLoop& loop_;
   StatusPublisher& statuses_;
   const Catalog& catalog_;
+  std::function<void()> schedule_proposal_;
+  bool is_resolving_ = false;
+  std::set<std::string> logged_keys_;  // Of the tickets that were applied after a resolution may have begun.
   std::uint64_t operation_count_ = 0;
   std::uint64_t last_complete_operation_ = 0;  // It has reached the end of the log.
   std::deque<Request> requests_;

@@ -45,10 +45,6 @@ class PullSource final : private TicketListener {
   std::string get_log_key(NodeId orbital_node) {
     return get_node(orbital_node).issuer.get_follower().get_log().get_key();
   }
-  std::optional<std::string> find_log_name(NodeId orbital_node) {  // See Engine::find_pull_log_name().
-    if (!get_node(orbital_node).issuer.get_follower().has_reached_end()) return std::nullopt;
-    return Path(get_log_key(orbital_node)).filename().string();
-  }
   std::map<std::string, LogPosition> get_log_positions() const;  // Of the next record to apply, by log key.
   // False while unread records may hold outcomes or abandonments of the known tickets.
   bool may_serve_pulls(NodeId orbital_node) const;

@@ -44,7 +44,7 @@ TicketIssuer::TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher
       orbital_node_(orbital_node),
       follower_(context.loop, shards.get_object_store(),
                 format_log_key(Direction::kPull, context.get_name(orbital_node)), *this),
-      ground_requests_(context.loop, statuses, catalog) {}
+      ground_requests_(context.loop, statuses, catalog, [this] { follower_.schedule_proposal(); }) {}
 
 void TicketIssuer::restore_record(const std::string& stream, ByteView value) {
   if (!stream.empty()) return book_.set_last_request(stream, decode_stored_value<TransferId>(value));
@@ -160,6 +160,8 @@ std::uint64_t TicketIssuer::get_original_number(const TransferId& id) const {
 
 std::optional<PullRecord> TicketIssuer::propose_record() {
   ground_requests_.begin_operation();
+  ground_requests_.resolve_keys(
+      kBatchSize, {orbital_node_, {node_config_.name, Path(follower_.get_log().get_key()).filename()}});
   current_read_callbacks_.merge(std::exchange(next_read_callbacks_, {}));
   PullRecord record;
   propose_refusals(record);
@@ -370,18 +372,23 @@ void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
   ledger_.commit_changes([] {});             // The entries share a commit with the position.
   bool is_own_record = segment.is_appended;  // An append whose reply was lost shows only in a later read.
   for (const PullRecord& record : segment.records) {
-    for (const IssuedTicket& ticket : record.tickets)
-      is_own_record |= ground_requests_.accept_request(ticket.request.id);
+    for (const IssuedTicket& ticket : record.tickets) is_own_record |= ground_requests_.apply_ticket(ticket);
   }
   listener_.handle_log_advance(orbital_node_, is_own_record);
 }
 
+// A replacement has a new id. It continues the log of its name, but not the former id's pulls.
+bool TicketIssuer::is_for_former_node(const Manifest& request) const {
+  return request.orbital_node != orbital_node_ && ledger_.find_entry(request.id) == nullptr;
+}
+
 CustodyEntry* TicketIssuer::ensure_entry(const IssuedTicket& ticket) {
+  if (is_for_former_node(ticket.request)) return nullptr;
   CustodyEntry* entry = ledger_.ensure_entry(ticket.request.id, orbital_node_, Direction::kPull);
   if (entry == nullptr) return nullptr;
   if (entry->idempotency_key.empty()) entry->idempotency_key = ticket.idempotency_key;
   Manifest request = ticket.request;
-  request.orbital_node = orbital_node_;  // A replacement has a new id, and inherits the pulls of its name.
+  request.orbital_node = orbital_node_;  // Release 0.4.0 gave a former id's pulls to its replacement.
   ledger_.merge_manifest(*entry, request);
   return entry;
 }
@@ -407,6 +414,7 @@ void TicketIssuer::apply_ticket(const IssuedTicket& ticket) {
     if (get_epoch_base() > 0) add_outcome(request, status.state, status.sequence, *status.final_time);
     return;
   }
+  if (is_for_former_node(request)) return refuse_former_pull(request);
   CustodyEntry* entry = ensure_entry(ticket);
   if (entry == nullptr) return;
   if (const auto original = book_.find_ticket(request.id); original && original->number <= get_epoch_base())
@@ -415,6 +423,17 @@ void TicketIssuer::apply_ticket(const IssuedTicket& ticket) {
   if (const auto original = original_numbers_.find(request.id); original != original_numbers_.end())
     original->second = std::min(original->second, ticket.number);
   restore_ticket(*entry, ticket.number);
+}
+
+// A later record with the pull's outcome cancels this proposal.
+void TicketIssuer::refuse_former_pull(Manifest request) {
+  const Reason reason{
+      ReasonCode::kNodeDecommissioned,
+      fmt::format("it was for node id {}, which id {} has replaced; pull it again if it is still needed",
+                  request.orbital_node, orbital_node_)};
+  request.orbital_node = orbital_node_;  // PullLogLocator takes a log's node from its last pull.
+  add_outcome(request, TransferState::kRefused, /*sequence=*/0, context_.get_wall_time());
+  outcomes_.at(request.id).refusal_reason = reason;
 }
 
 // A gateway that has issued `ticket` had renumbered every earlier ticket of the stream that it knew. The

@@ -82,6 +82,8 @@ class TicketIssuer final : private LogClient<PullRecord> {
   void propose_outcomes(PullRecord& record) const;
   void propose_contents(PullRecord& record);
   std::optional<TransferId> find_unticketed_pull(const std::string& stream, const PullRecord& record) const;
+  bool is_for_former_node(const Manifest& request) const;
+  void refuse_former_pull(Manifest request);
   CustodyEntry* ensure_entry(const IssuedTicket& ticket);
   void apply_content(const IssuedTicket& ticket);
   void apply_ticket(const IssuedTicket& ticket);

@@ -424,11 +424,6 @@ bool Inbox::confirm_position(CustodyEntry& entry, const std::optional<TransferId
   return false;
 }
 
-bool Inbox::has_sent_request(const TransferId& id) const {
-  const CustodyEntry* entry = ledger_.find_entry(id);
-  return entry != nullptr && is_open_pull(*entry) && !entry->peers.empty();
-}
-
 bool Inbox::is_proven_predecessor(const CustodyEntry& earlier, const CustodyEntry& entry) const {
   if (!awaits_ticket(*entry.manifest)) return true;
   const std::optional<std::uint64_t> earlier_number = find_ticket_number(earlier);

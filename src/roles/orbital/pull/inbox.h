@@ -41,7 +41,6 @@ class Inbox final : private PublisherClient {
   // Returns whether the pull is its stream's first without a ticket, and provably newer than last_request,
   // the stream's last request in the log. Refuses a first one without that proof.
   bool confirm_position(CustodyEntry& entry, const std::optional<TransferId>& last_request);
-  bool has_sent_request(const TransferId& id) const;  // False unless the pull is open.
   bool awaits_base(const CustodyEntry& entry) const { return bases_.awaits_supply(*entry.manifest); }
   InboxBases& get_bases() { return bases_; }
   PullQueue& get_queue() { return queue_; }

@@ -1,0 +1,17 @@
+// The idempotency keys under which releases up to 0.4.0 stored ground requests. Pull logs keep them for good.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/core/units.h"
+
+namespace obt {
+
+// Returns each form that `key` may have had, in order of precedence. node_names are the names that the
+// destination had in cluster.toml. shard_name is empty unless the pull is part of a data set.
+std::vector<std::string> list_legacy_pull_keys(const std::string& key, NodeId destination,
+                                               std::vector<std::string> node_names,
+                                               const std::string& shard_name);
+
+}  // namespace obt

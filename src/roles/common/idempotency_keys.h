@@ -1,0 +1,32 @@
+// Finds the transfer of a user's idempotency key, or the key under which a new one is stored.
+//
+// A key has a list of transfers. Each after the first delivers a shard that was replaced or lost, and is
+// stored under a key that names its predecessor.
+#pragma once
+
+#include "archive/status/catalog.h"
+#include "archive/status/submission.h"
+
+namespace obt {
+
+struct GroundDestination {
+  NodeId id = kNoNode;
+  std::vector<std::string>
+      names;  // Of the node and of its pull log. Only keys up to release 0.4.0 have them.
+};
+
+struct KeyResolution {
+  std::optional<TransferStatus> transfer;  // The last one of the key.
+  std::string new_key;                     // Of the next one.
+  std::set<std::string> unused_keys;       // The resolution holds until a transfer gets one of them.
+};
+
+// It depends only on the user's key, the destination's id and, in a data set, the shard's name.
+std::string format_ground_request_key(const Submission& submission, NodeId destination);
+
+// These block and throw Error. They leave the transfer in the catalog's memory.
+std::optional<TransferStatus> read_key_holder(const Catalog& catalog, const std::string& stored_key);
+KeyResolution resolve_idempotency_key(const Catalog& catalog, const Submission& submission,
+                                      const std::optional<GroundDestination>& destination = std::nullopt);
+
+}  // namespace obt
