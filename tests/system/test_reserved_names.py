@@ -45,6 +45,26 @@ def test_selector_names_a_stream_called_inbox(cluster):
 
 
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_selector_with_two_readings_is_rejected(cluster):
+    put_shard(cluster, "latest")
+    pulls = {
+        stream: cluster.run_json("sat-01", "pull", "latest", "--stream", stream, "--wait")
+        for stream in ("1", "inbox")
+    }
+    for selector in ("inbox/1/latest", "inbox/1", "./inbox//1/"):
+        message = cluster.run_command("sat-01", "rm", selector, expected_status=2).stderr
+        assert "is ambiguous: write 'inbox/inbox/1" in message
+    for stream, selector in (
+        ("inbox", "inbox/inbox/1/latest"),
+        ("inbox", "inbox/00000001/latest"),
+        ("1", "1/latest"),
+        ("1", pulls["1"]["path"]),
+    ):
+        [file] = cluster.run_json("sat-01", "ls", selector)["files"]
+        assert file["id"] == pulls[stream]["id"]
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
 def test_token_with_prefixes_selects_the_inbox_root(cluster):
     put_shard(cluster, "a")
     pulls = [

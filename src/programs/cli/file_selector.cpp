@@ -5,19 +5,36 @@ namespace {
 
 constexpr std::size_t kTransferIdLength = 32;
 
-// inbox/ is also the inbox's root, which it denotes unless the node has pulled into a stream of that name.
-bool selects_inbox_stream(ClientSession& session, const Path& selector) {
-  if (session.node.role != Role::kOrbital || selector.empty() || *selector.begin() != "inbox") return false;
-  const auto second_component = std::next(selector.begin());
-  const std::string sequence = second_component == selector.end() ? "" : second_component->native();
-  if (sequence != "latest" && sequence.find_first_not_of("0123456789") != std::string::npos) return false;
-  const QueryParameters query{{"stream", "inbox"}, {"direction", "pull"}, {"limit", "1"}};
+bool may_be_sequence(const std::string& component) {
+  return component == "latest" || component.find_first_not_of("0123456789") == std::string::npos;
+}
+
+bool has_pulled_into_stream(ClientSession& session, const std::string& stream) {
+  const QueryParameters query{{"stream", stream}, {"direction", "pull"}, {"limit", "1"}};
   try {
     return !session.client.get_json("/v1/status", query)["transfers"].empty();
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kUnauthorized) throw;
     return false;  // The token's prefixes exclude that stream.
   }
+}
+
+// inbox/ is also the inbox's root, which it denotes unless the node has pulled into a stream of that name.
+// Throws if both readings of `selector` name a stream.
+bool selects_inbox_stream(ClientSession& session, const Path& selector) {
+  const Path normal_selector = selector.lexically_normal();
+  std::vector<std::string> components(normal_selector.begin(), normal_selector.end());
+  components.resize(3);
+  if (session.node.role != Role::kOrbital || components[0] != "inbox" || !may_be_sequence(components[1]) ||
+      !has_pulled_into_stream(session, "inbox"))
+    return false;
+  if (components[1].empty() || !may_be_sequence(components[2]) ||
+      !has_pulled_into_stream(session, components[1]))
+    return true;
+  throw UsageError(fmt::format(
+      "selector '{0}' is ambiguous: write 'inbox/{0}' for the stream \"inbox\", or '{1}' for the stream "
+      "\"{2}\"",
+      normal_selector.native(), normal_selector.lexically_relative("inbox").native(), components[1]));
 }
 
 // Removes the part up to objects/ or inbox/ from a URL, a path on this machine, or a path within the store.
