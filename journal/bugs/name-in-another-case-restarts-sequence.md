@@ -12,5 +12,6 @@ Found by the `operator` tester, a model, with no fault. Release 0.3.0 has it too
 
 **Test.** `test_name_in_another_letter_case_continues_the_sequence_numbers`.
 
-**Open.** The `releases` tester, a model, showed that a replacement which has already pushed under 0.3.0 keeps its low numbers after the upgrade. No fix was tried: its earlier files would still share numbers
-with the other node's. `test_name_in_another_letter_case_continues_the_sequence_numbers_after_an_upgrade` is expected to fail.
+**Still wrong after that fix.** The `releases` tester, a model, showed that a replacement which has already pushed under 0.3.0 keeps its low numbers after the upgrade. Renumbering cannot help, because its earlier files share numbers with the other node's. So each spelling now has its
+own streams for `ls`, `latest`, `prune` and pulls, as after any other rename. A spelling that has no log still selects the current node. The catalog's index keeps `COLLATE NOCASE`, and its rows are filtered:
+converting it would rewrite every row at start-up, which must work on a full disk. The test is `NameInAnotherLetterCaseHasItsOwnStreams`.

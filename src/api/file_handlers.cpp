@@ -83,6 +83,9 @@ CatalogQuery parse_file_query(const ApiCall& call, bool frees_space = false) {
   call.wait_until_caught_up(frees_space);
   CatalogQuery query = call.get_page_query();
   query.direction = direction;
+  if (direction == Direction::kPush)
+    query.node_name =
+        call.get_published_files().resolve_node_spelling(get_parameter(call.query, "node"), query.node_name);
   const ListedState state = parse_listed_state(call);
   query.states = {state == ListedState::kRecovered ? TransferState::kRecovered : TransferState::kVisible};
   query.is_deleted = state == ListedState::kDeleted;
@@ -324,8 +327,8 @@ HttpResponse prune_files(const ApiCall& call) {
   if (selects_vanished) {
     published_files.visit_vanished_files(query, delete_batch);
   } else {
-    published_files.visit_expired_files(
-        query, rule, delete_batch,
+    visit_expired_files(
+        published_files, query, rule, delete_batch,
         {.check_cancellation = [&] { require_connection(call); }, .report_damage = report_damage});
   }
   deletion_error.throw_if_set();

@@ -6,7 +6,7 @@
 #include "api/parameters.h"
 #include "api/transfer_json.h"
 #include "api/upload_permit.h"
-#include "archive/files/published_files.h"
+#include "archive/files/file_retention.h"
 #include "roles/node/node_runtime.h"
 
 namespace obt {

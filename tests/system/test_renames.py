@@ -419,6 +419,10 @@ def test_name_in_another_letter_case_continues_the_sequence_numbers(cluster, nod
     assert publish_file(cluster, "sat-A", "new") == 3
     cluster.run_command("archive-1", "prune", "sat-A/s", "--keep", 1)
     assert cluster.run_command("archive-1", "get", "sat-A/s/latest", "-").stdout == "new"
+    cluster.run_command("archive-1", "prune", "--keep", 1)
+    assert cluster.list_files("sat-a/s") == cluster.list_files("sat-a/s/latest") == {2: "old"}
+    cluster.run_command("archive-1", "prune", "sat-a/s", "--keep", 0)
+    assert cluster.list_files("SAT-A/s") == {3: "new"}
 
 
 @on_directory_store

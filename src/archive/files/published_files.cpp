@@ -10,6 +10,7 @@
 #include "archive/publication/publication_log.h"
 #include "archive/shards/shard_records.h"
 #include "archive/status/status_text.h"
+#include "base/config/text_values.h"
 #include "base/core/deferred_error.h"
 #include "format/manifest/base_file.h"
 #include "format/manifest/hash_chain.h"
@@ -64,17 +65,14 @@ void restate_lost_revocations(const Catalog& catalog, const RecordLog& deletions
   }
 }
 
-bool is_pulled(const TransferStatus& file, const std::map<Sha256Digest, TransferId>& pulled_files) {
-  return file.direction == Direction::kPush && !file.is_missing &&
-         pulled_files.contains(file.content->sha256);
-}
-
 // Advances `query` to the following page. A resent base is a transfer, but no published file: only
 // BaseCollector may remove it, and that is not recorded.
 CatalogPage read_next_page(const Catalog& catalog, CatalogQuery& query) {
   CatalogPage page = catalog.list_statuses(query);
   if (page.is_truncated) query.before = page.statuses.front().id;
-  std::erase_if(page.statuses, [](const TransferStatus& status) { return is_supply_stream(status.stream); });
+  std::erase_if(page.statuses, [&](const TransferStatus& status) {
+    return is_supply_stream(status.stream) || !matches_node_spelling(status, query.node_name);
+  });
   return page;
 }
 
@@ -83,7 +81,9 @@ std::optional<TransferStatus> find_newest_missing_file(const Catalog& catalog, c
   if (catalog.get_missing_count() == 0) return newest;
   catalog.visit_statuses(
       [&](const TransferStatus& file) {
-        if (file.is_missing && file.sequence > (newest ? newest->sequence : 0)) newest = file;
+        if (file.is_missing && matches_node_spelling(file, stream.node_name) &&
+            file.sequence > (newest ? newest->sequence : 0))
+          newest = file;
       },
       {.node_name = stream.node_name,
        .direction = stream.direction,
@@ -119,11 +119,6 @@ bool is_sequence_shared(const Catalog& catalog, const TransferStatus& file) {
                                                   .stream = file.stream,
                                                   .sequence = file.sequence});
   return std::ranges::any_of(page.statuses, [&](const TransferStatus& other) { return other.id != file.id; });
-}
-
-// The publishing node's clock may have been behind.
-bool is_older_than(const TransferStatus& file, WallTime time) {
-  return std::max(file.final_time.value_or(WallTime()), get_creation_time(file.id)) < time;
 }
 
 // An object whose removal is denied does not keep the others.
@@ -181,6 +176,11 @@ bool can_reach_sequence(const Catalog& catalog, const TransferStatus& pending_pu
 }
 
 }  // namespace
+
+bool is_pulled(const TransferStatus& file, const PulledFiles& pulled_files) {
+  return file.direction == Direction::kPush && !file.is_missing &&
+         pulled_files.contains(file.content->sha256);
+}
 
 bool confirm_returned_file(ObjectStore& store, const TransferStatus& file) {
   const ObjectDescriptor descriptor = describe_object(file);
@@ -281,9 +281,53 @@ void PublishedFiles::visit_stream(const CatalogStream& stream, Catalog::Freshnes
   }
 }
 
+std::vector<CatalogStream> PublishedFiles::list_streams(const CatalogQuery& query) const {
+  std::vector<CatalogStream> catalog_streams = catalog_.list_streams(query);
+  if (query.direction != Direction::kPush || catalog_streams.empty()) return catalog_streams;
+  // The catalog's index ignores the letter case of node names, and reports one spelling.
+  std::map<std::string, std::set<std::string>> spellings;
+  if (query.node_name.empty()) {
+    for (const std::string& name : store_->list_children(kPublicationLogsKey))
+      spellings[to_lower_case(name)].insert(name);
+  }
+  std::vector<CatalogStream> streams;
+  for (const CatalogStream& stream : catalog_streams) {
+    std::set<std::string>& node_names = spellings[to_lower_case(stream.node_name)];
+    node_names.insert(query.node_name.empty() ? stream.node_name : query.node_name);
+    for (const std::string& node_name : node_names)
+      streams.push_back({node_name, Direction::kPush, stream.name});
+  }
+  return streams;
+}
+
+std::optional<TransferStatus> PublishedFiles::find_unordered_file(const TransferStatus& newest_file) const {
+  if (!newest_file.is_order_unproven) return std::nullopt;
+  // One process has numbered the pushes of a chain.
+  const auto is_unordered = [&](const TransferStatus& file) {
+    return file.id != newest_file.id && (!file.position || file.position.chain != newest_file.position.chain);
+  };
+  CatalogQuery query{.node_name = newest_file.node_name,
+                     .direction = Direction::kPush,
+                     .stream = newest_file.stream,
+                     .states = {TransferState::kVisible, TransferState::kRecovered},
+                     .is_deleted = false,
+                     .limit = kMaximumBatchSize};
+  for (bool has_more = true; has_more;) {
+    CatalogPage page = read_next_page(catalog_, query);
+    has_more = page.is_truncated;
+    std::erase_if(page.statuses, std::not_fn(is_unordered));
+    mark_absent_files(page.statuses);
+    // Users remove recovered files themselves, whereas a visible one that has vanished may return.
+    for (const TransferStatus& file : std::views::reverse(page.statuses)) {
+      if (!file.is_deleted || file.state == TransferState::kVisible) return file;
+    }
+  }
+  return std::nullopt;
+}
+
 std::vector<TransferStatus> PublishedFiles::list_latest_files(const CatalogQuery& query) const {
   std::vector<TransferStatus> latest_files;
-  for (const CatalogStream& stream : catalog_.list_streams(query)) {
+  for (const CatalogStream& stream : list_streams(query)) {
     const auto file = stream.direction == Direction::kPush ? find_newest_push(stream) : std::nullopt;
     if (file && file->is_missing) {
       throw Error(ErrorCode::kNotFound,
@@ -295,6 +339,13 @@ std::vector<TransferStatus> PublishedFiles::list_latest_files(const CatalogQuery
                   "the newest file, {}, has vanished from the store: copy it back, or run `obt prune "
                   "--vanished` if it was deleted deliberately",
                   file->path);
+    }
+    if (const auto other_file = file ? find_unordered_file(*file) : std::nullopt) {
+      throw Error(
+          ErrorCode::kNotFound,
+          "{} (id {}) has the highest sequence number, but {} (id {}) is from another disk of its node and "
+          "may be newer: select one by its id, delete one, or push a newer file",
+          file->path, to_string(file->id), other_file->path, to_string(other_file->id));
     }
     visit_stream(stream, Catalog::Freshness::kCurrent, [&](std::vector<TransferStatus> files) {
       if (query.file_name.empty() || query.file_name == get_file_name(files.front()))
@@ -339,12 +390,25 @@ std::vector<TransferStatus> PublishedFiles::list_newest_stored_pushes() const {
   return pushes;
 }
 
-std::optional<TransferStatus> PublishedFiles::find_push(const RestorePath& path) const {
+std::string PublishedFiles::resolve_node_spelling(const std::string& name,
+                                                  const std::string& default_name) const {
+  const bool is_exact =
+      name == default_name || std::ranges::count(store_->list_children(kPublicationLogsKey), name) > 0;
+  return is_exact ? name : default_name;
+}
+
+std::optional<TransferStatus> PublishedFiles::find_push(RestorePath path) const {
   if (path.sequence == 0) return std::nullopt;
+  for (const TransferStatus& newest :
+       catalog_.list_statuses({.node_name = path.node_name, .limit = 1}).statuses)
+    path.node_name = resolve_node_spelling(path.node_name, newest.node_name);
   index_new_records(catalog_, *store_, path.node_name);
   const auto find_match = [&](std::uint64_t sequence, const std::set<TransferState>& states) {
-    const CatalogPage page = catalog_.list_statuses(
-        {path.node_name, Direction::kPush, path.stream, sequence, path.file_name, states, {}, {}, 1});
+    CatalogQuery query{path.node_name, Direction::kPush, path.stream, sequence, path.file_name, states};
+    query.limit = kMaximumPushesPerSequence;
+    CatalogPage page = catalog_.list_statuses(query);
+    std::erase_if(page.statuses,
+                  [&](const auto& push) { return !matches_node_spelling(push, path.node_name); });
     return page.statuses.empty() ? std::nullopt : std::optional(page.statuses.back());
   };
   // The pending pushes are read first, so that one which is published meanwhile is found either way.
@@ -354,6 +418,7 @@ std::optional<TransferStatus> PublishedFiles::find_push(const RestorePath& path)
   std::optional<TransferStatus> file =
       path.sequence ? find_match(*path.sequence, {})
                     : find_newest_push({path.node_name, Direction::kPush, path.stream});
+  if (file && !path.sequence && find_unordered_file(*file)) return pending_push;
   if (!file || (!path.file_name.empty() && path.file_name != file->name)) return pending_push;
   if (file->is_deleted) {
     if (const auto pushes = list_other_pushes_at_path(*file); !pushes.empty()) file = pushes.front();
@@ -397,89 +462,6 @@ void PublishedFiles::visit_contradicted_files(CatalogQuery query, const BatchVis
   }
 }
 
-void PublishedFiles::visit_expired_files(const CatalogQuery& query, const RetentionRule& rule,
-                                         const BatchVisitor& visitor,
-                                         const RetentionCallbacks& callbacks) const {
-  const std::map<Sha256Digest, TransferId> pulled_files = list_pulled_files();
-  const auto is_old = [&](const TransferStatus& file) {
-    const auto has_expired = [&](const TransferStatus& push) {
-      return is_older_than(push, *rule.published_before);
-    };
-    return !rule.published_before ||
-           (has_expired(file) && std::ranges::all_of(list_other_pushes_at_path(file), has_expired));
-  };
-  const auto is_deletable = [&](const TransferStatus& file) {
-    return is_old(file) && !is_pulled(file, pulled_files);
-  };
-  std::optional<Error> first_error;
-  for (const CatalogStream& stream : catalog_.list_streams(query)) {
-    try {
-      if (has_expired_file(stream, rule.kept_count, is_deletable))
-        visit_expired_stream_files(stream, rule.kept_count, is_deletable, visitor, callbacks);
-    } catch (const Error& error) {
-      // A store can fail each request for one damaged object like an outage.
-      if (error.get_code() != ErrorCode::kUnavailable) throw;
-      callbacks.check_cancellation();
-      if (!first_error) first_error = error;
-    }
-  }
-  if (first_error) throw Error(*first_error);
-}
-
-bool PublishedFiles::has_expired_file(const CatalogStream& stream, std::uint64_t kept_count,
-                                      const FilePredicate& is_deletable) const {
-  std::uint64_t newer_count = 0;
-  bool is_found = false;
-  visit_stream(stream, Catalog::Freshness::kAny, [&](const std::vector<TransferStatus>& files) {
-    for (const TransferStatus& file : files)
-      is_found = is_found || (newer_count++ >= kept_count && is_deletable(file));
-    return !is_found;
-  });
-  return is_found;
-}
-
-void PublishedFiles::visit_expired_stream_files(const CatalogStream& stream, std::uint64_t kept_count,
-                                                const FilePredicate& is_deletable,
-                                                const BatchVisitor& visitor,
-                                                const RetentionCallbacks& callbacks) const {
-  std::uint64_t newer_count = 0;
-  // Jobs may edit the files of an inbox, which are copies.
-  const auto needs_check = [&] { return newer_count < kept_count && stream.direction == Direction::kPush; };
-  // A damaged file must not displace an intact one. Files are hashed until the first one counts as kept.
-  const auto report_if_damaged = [&](TransferStatus file, bool is_incomplete) {
-    std::string reason;
-    if (is_incomplete) {
-      reason =
-          fmt::format("it has fewer than {} bytes, or the content of another push", file.content->size_bytes);
-    } else if (newer_count == 0) {
-      reason = verify_file(file, callbacks.check_cancellation);
-    }
-    if (reason.empty() && newer_count > 0) return false;
-    mark_absent_files({&file, 1});  // It may have been deleted during the read.
-    if (!reason.empty() && !file.is_deleted) callbacks.report_damage(file, reason);
-    return !reason.empty() || file.is_deleted;
-  };
-  // An outdated list keeps more files, never fewer.
-  visit_stream(stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> files) {
-    std::vector<TransferStatus> expired_files;
-    std::set<std::string> keys;  // Two pushes at one path count as one file.
-    std::vector<TransferStatus> checked_files = files;
-    if (needs_check()) mark_incomplete_files(checked_files);
-    for (std::size_t index = 0; index < files.size(); ++index) {
-      TransferStatus& file = files[index];
-      if (needs_check() && report_if_damaged(file, checked_files[index].is_deleted)) continue;
-      if (!keys.insert(format_file_key(file)).second) continue;
-      if (newer_count++ < kept_count || !is_deletable(file)) continue;
-      for (TransferStatus& push : list_other_pushes_at_path(file)) {
-        if (push.content->sha256 == file.content->sha256) expired_files.push_back(std::move(push));
-      }
-      expired_files.push_back(std::move(file));
-    }
-    if (!expired_files.empty()) visitor(std::move(expired_files));
-    return true;
-  });
-}
-
 void PublishedFiles::read_file(const TransferStatus& file, Range range, const ByteSink& sink) const {
   const ObjectDescriptor descriptor = describe_object(file);
   if (range == Range{0, file.content->size_bytes}) return store_->read_object(descriptor, sink);
@@ -503,8 +485,8 @@ std::string PublishedFiles::verify_file(const TransferStatus& file,
   }
 }
 
-std::map<Sha256Digest, TransferId> PublishedFiles::list_pulled_files() const {
-  std::map<Sha256Digest, TransferId> pulled_files;
+PulledFiles PublishedFiles::list_pulled_files() const {
+  PulledFiles pulled_files;
   catalog_.visit_pending_statuses([&](const TransferStatus& status) {
     if (status.content && status.name.starts_with("objects/"))
       pulled_files[status.content->sha256] = status.id;
@@ -515,7 +497,7 @@ std::map<Sha256Digest, TransferId> PublishedFiles::list_pulled_files() const {
 }
 
 void PublishedFiles::require_unpulled_files(std::span<const TransferStatus> files) const {
-  const std::map<Sha256Digest, TransferId> pulled_files = list_pulled_files();
+  const PulledFiles pulled_files = list_pulled_files();
   for (const TransferStatus& file : files) {
     if (is_pulled(file, pulled_files)) {
       const TransferId& pull_id = pulled_files.at(file.content->sha256);
@@ -598,7 +580,7 @@ void PublishedFiles::delete_unpulled_files(std::vector<TransferStatus>& files) c
       return delete_files(files);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kAlreadyExists) throw;
-      const std::map<Sha256Digest, TransferId> pulled_files = list_pulled_files();
+      const PulledFiles pulled_files = list_pulled_files();
       if (std::erase_if(files, [&](const TransferStatus& file) { return is_pulled(file, pulled_files); }) ==
           0)
         throw;

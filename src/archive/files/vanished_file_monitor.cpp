@@ -28,7 +28,7 @@ JobAttempt VanishedFileMonitor::prepare_check() {
 }
 
 std::vector<TransferStatus> VanishedFileMonitor::check_next_streams() {
-  if (unchecked_streams_.empty()) unchecked_streams_ = files_.list_push_streams();
+  if (unchecked_streams_.empty()) unchecked_streams_ = files_.list_streams({.direction = Direction::kPush});
   std::set<std::pair<std::string, std::string>> streams;
   for (; !unchecked_streams_.empty() && streams.size() < kStreamsPerCheck; unchecked_streams_.pop_back())
     streams.emplace(unchecked_streams_.back().node_name, unchecked_streams_.back().name);

@@ -23,6 +23,10 @@ bool CatalogQuery::matches_stream(std::string_view name) const {
          (stream_prefixes.empty() || std::ranges::any_of(stream_prefixes, is_prefix));
 }
 
+bool matches_node_spelling(const TransferStatus& status, const std::string& node_name) {
+  return node_name.empty() || status.direction == Direction::kPull || status.node_name == node_name;
+}
+
 bool matches_query(const TransferStatus& status, const CatalogQuery& query) {
   return (query.node_name.empty() || query.node_name == status.node_name) &&
          (!query.direction || query.direction == status.direction) && query.matches_stream(status.stream) &&

@@ -34,6 +34,9 @@ struct CatalogQuery {
 };
 
 bool matches_query(const TransferStatus& status, const CatalogQuery& query);
+// The database ignores the letter case of node names, but each spelling has its own log and files in the
+// archive. An empty node_name matches.
+bool matches_node_spelling(const TransferStatus& status, const std::string& node_name);
 
 struct CatalogPage {
   std::vector<TransferStatus> statuses;  // The matches with the highest ids, in ascending order.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "archive/files/file_retention.h"
 #include "archive/object_store/directory/directory_store.h"
 #include "archive/status/status_text.h"
 #include "base/simulation/seeded_random.h"
@@ -60,8 +61,8 @@ TEST_F(RestatementTest, SharedFileCountsOnceForRetention) {
   catalog.set_status(newer);
   process.scheduler.run_for(2s);
   std::size_t expired_count = 0;
-  files.visit_expired_files({.direction = Direction::kPush}, {.kept_count = 2},
-                            [&](const auto& expired_files) { expired_count += expired_files.size(); });
+  visit_expired_files(files, {.direction = Direction::kPush}, {.kept_count = 2},
+                      [&](const auto& expired_files) { expired_count += expired_files.size(); });
   EXPECT_EQ(expired_count, 0u);
 }
 
@@ -84,8 +85,8 @@ struct SharedPathTest : RestatementTest {
   }
 
   void prune_files(const RetentionRule& rule) const {
-    files.visit_expired_files({.direction = Direction::kPush}, rule,
-                              [&](const auto& expired_files) { files.delete_files(expired_files); });
+    visit_expired_files(files, {.direction = Direction::kPush}, rule,
+                        [&](const auto& expired_files) { files.delete_files(expired_files); });
   }
 
   bool has_stored_file() const { return store->find_absent_objects({format_file_key(stored)}).empty(); }
@@ -100,8 +101,8 @@ TEST_F(RetentionTest, HashesOneFileAndOnlyIfAnotherExpires) {
   add_statuses({stored, create_file(3, 2), create_file(4, 3)});
   const auto count_hashed_blocks = [&](const RetentionRule& rule) {
     int block_count = 0;
-    files.visit_expired_files({.direction = Direction::kPush}, rule, [](const auto&) {},
-                              {.check_cancellation = [&] { ++block_count; }});
+    visit_expired_files(files, {.direction = Direction::kPush}, rule, [](const auto&) {},
+                        {.check_cancellation = [&] { ++block_count; }});
     return block_count;
   };
   EXPECT_EQ(count_hashed_blocks({.kept_count = 2}), 1);
@@ -113,11 +114,11 @@ TEST_F(RetentionTest, HashesOneFileAndOnlyIfAnotherExpires) {
 TEST_F(RetentionTest, FileThatIsDeletedDuringItsHashDoesNotCountAsKept) {
   const TransferStatus newest = create_file(3, 2);
   add_statuses({stored, newest});
-  files.visit_expired_files({.direction = Direction::kPush}, {.kept_count = 1},
-                            [](const auto&) { ADD_FAILURE() << "the stream's last file has expired"; },
-                            {.check_cancellation = [&] {
-                              files.delete_files({&newest, 1});
-                            }});
+  visit_expired_files(files, {.direction = Direction::kPush}, {.kept_count = 1},
+                      [](const auto&) { ADD_FAILURE() << "the stream's last file has expired"; },
+                      {.check_cancellation = [&] {
+                        files.delete_files({&newest, 1});
+                      }});
   EXPECT_TRUE(is_deleted(newest));
 }
 
@@ -125,9 +126,63 @@ TEST_F(RetentionTest, NothingExpiresAfterACancelledRead) {
   add_statuses({stored, create_file(3, 2)});
   const RetentionCallbacks callbacks{
       .check_cancellation = [] { throw Error(ErrorCode::kUnavailable, "the client disconnected"); }};
-  EXPECT_THROW(files.visit_expired_files(
-                   {.direction = Direction::kPush}, {}, [](const auto&) { ADD_FAILURE(); }, callbacks),
+  EXPECT_THROW(visit_expired_files(
+                   files, {.direction = Direction::kPush}, {}, [](const auto&) { ADD_FAILURE(); }, callbacks),
                Error);
+}
+
+struct UnprovenOrderTest : SharedPathTest {
+  TransferStatus create_unproven_file(std::uint64_t sequence) const {
+    TransferStatus file = create_file(10 + sequence, sequence);
+    file.position = {ChainId{7}, sequence};
+    file.is_order_unproven = true;
+    return file;
+  }
+
+  std::string select_latest_id(const std::string& node_name = "sat") const {
+    try {
+      return to_string(files.list_latest_files({node_name, Direction::kPush, "s"}).at(0).id);
+    } catch (const Error& error) {
+      return error.what();
+    }
+  }
+};
+
+TEST_F(UnprovenOrderTest, UnprovenFileDisplacesNoOtherUntilAProvenOneFollows) {
+  const TransferStatus unproven = create_unproven_file(2);
+  add_statuses({stored, unproven});
+  prune_files({.kept_count = 1});
+  EXPECT_FALSE(is_deleted(stored) || is_deleted(unproven));
+  for (const TransferStatus& file : {stored, unproven})
+    EXPECT_NE(select_latest_id().find("(id " + to_string(file.id)), std::string::npos);
+
+  const TransferStatus proven = create_file(3, 3);
+  add_statuses({proven});
+  EXPECT_EQ(select_latest_id(), to_string(proven.id));
+  prune_files({.kept_count = 1});
+  EXPECT_TRUE(is_deleted(stored) && is_deleted(unproven) && !is_deleted(proven));
+}
+
+TEST_F(UnprovenOrderTest, OneChainProvesTheOrderOfItsFiles) {
+  const TransferStatus newest = create_unproven_file(3);
+  add_statuses({create_unproven_file(2), newest});
+  EXPECT_EQ(select_latest_id(), to_string(newest.id));
+}
+
+// Release 0.3.0 numbered the pushes of such a replacement from 1.
+TEST_F(UnprovenOrderTest, NameInAnotherLetterCaseHasItsOwnStreams) {
+  TransferStatus replacement = create_status(9, "step 2");
+  replacement.node_name = "SAT";
+  store->create_record(format_file_key(replacement), as_bytes("step 2"));
+  store->create_record("records/SAT/000000000000.intent", as_bytes(""));
+  const TransferStatus newest = create_file(3, 2);
+  add_statuses({stored, newest, replacement});
+  EXPECT_EQ(select_latest_id("SAT"), to_string(replacement.id));
+  EXPECT_EQ(select_latest_id("sat"), to_string(newest.id));
+  EXPECT_EQ(files.list_latest_files({.direction = Direction::kPush}).size(), 2u);
+  prune_files({.kept_count = 1});
+  EXPECT_TRUE(is_deleted(stored) && !is_deleted(newest) && !is_deleted(replacement));
+  EXPECT_FALSE(has_stored_file());
 }
 
 TEST_F(SharedPathTest, EqualContentCountsAsOneFileAndIsDeletedTogether) {

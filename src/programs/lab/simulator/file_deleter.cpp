@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "archive/files/published_files.h"
+#include "archive/files/file_retention.h"
 #include "archive/object_store/directory/directory_store.h"
 #include "archive/object_store/record_log.h"
 #include "programs/lab/scenario_cluster.h"
@@ -56,7 +56,7 @@ void FileDeleter::delete_files(SimulatedNode& node, const FileDeletion& deletion
                      .states = {TransferState::kVisible},
                      .is_deleted = false};
   if (deletion.kept_count)
-    return files.visit_expired_files(query, {.kept_count = *deletion.kept_count}, delete_batch);
+    return visit_expired_files(files, query, {.kept_count = *deletion.kept_count}, delete_batch);
   query.file_name = format_transfer_name(deletion.row_index);
   delete_batch(files.list_files(query).statuses);
 }
