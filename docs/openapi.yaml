@@ -104,7 +104,7 @@ paths:
               schema: {properties: {shards: {type: array, items: {type: object}}}}
         default: *error
     post:
-      summary: Store the body as a shard, on an archive node.
+      summary: Store the body as a shard, on an archive node. Replacing other content needs `admin`.
       parameters: [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/directory"}]
       requestBody: {$ref: "#/components/requestBodies/Content"}
       responses:

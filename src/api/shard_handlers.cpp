@@ -1,4 +1,5 @@
 // Requests for the shards in an archive node's store.
+#include "api/authorization.h"
 #include "api/handlers.h"
 #include "api/upload_permit.h"
 #include "archive/shards/shard_recompression.h"
@@ -104,7 +105,8 @@ HttpResponse put_shard(const ApiCall& call) {
   ShardUpload upload{.object = get_required_parameter(call.query, "name"),
                      .is_directory = get_boolean_parameter(call.query, "directory"),
                      .time = std::chrono::system_clock::now(),
-                     .may_inline = true};
+                     .may_inline = true,
+                     .may_replace = call.token.role == TokenRole::kAdmin};
   validate_object_name(upload.object);
   if (upload.object.starts_with(kRestorePrefix))
     throw Error(ErrorCode::kInvalidArgument, "name='{}' is invalid: names below {} are reserved for restores",
@@ -117,8 +119,14 @@ HttpResponse put_shard(const ApiCall& call) {
   UploadPermit permit(call.request);
   upload.source = std::bind_front(&UploadPermit::read_body, &permit, call.request.read_body);
   upload.thread_count = permit.get_thread_count();
-  return make_json_response(
-      describe_shard({upload.object, call.node.get_archive().put_shard(upload), upload.time}));
+  try {
+    return make_json_response(
+        describe_shard({upload.object, call.node.get_archive().put_shard(upload), upload.time}));
+  } catch (const Error& error) {
+    if (upload.may_replace || error.get_code() != ErrorCode::kAlreadyExists) throw;
+    throw ForbiddenError(fmt::format("{}: token '{}' has the role {}, but replacing a shard needs admin",
+                                     error.what(), call.token.name, to_string(call.token.role)));
+  }
 }
 
 HttpResponse show_shards(const ApiCall& call) {

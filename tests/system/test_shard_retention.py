@@ -1,10 +1,13 @@
 """Fetching, deleting and collecting shards, on both back ends."""
 
+import os
 from pathlib import Path
 
+import pytest
 from archive_cluster import archive_cluster  # noqa: F401
 from command_support import get_token_header, open_connection, read_tree, send_request, write_random_file
 from lab_support import wait_until
+from shard_support import INLINE_BYTES, LARGE_BYTES, put_shard, read_shards
 
 
 def list_shards(cluster, *arguments):
@@ -65,3 +68,26 @@ def test_collection_spares_the_content_of_pending_pulls(archive_cluster, tmp_pat
     for name, pull in pulls.items():
         transfer = cluster.run_json("archive-1", "wait", pull["id"], "--timeout", 60)
         assert Path(transfer["path"]).read_bytes() == (tmp_path / name).read_bytes()
+
+
+@pytest.mark.parametrize("size_bytes", [INLINE_BYTES, LARGE_BYTES])
+def test_only_an_admin_replaces_a_shard_with_other_content(archive_cluster, tmp_path, size_bytes):  # noqa: F811
+    cluster = archive_cluster
+    token = cluster.run_json("archive-1", "token", "create", "job", "--role", "submit")["token"]
+
+    def put_with_token(path, **options):
+        return cluster.run_command(
+            "archive-1", "put", path, "a", env=os.environ | {"OBT_TOKEN": token}, **options
+        )
+
+    original = write_random_file(tmp_path / "original", size_bytes)
+    for _ in range(2):
+        put_with_token(original)
+    for other_bytes in (0, size_bytes):
+        other = write_random_file(tmp_path / "other", other_bytes)
+        assert "replacing a shard needs admin" in put_with_token(other, expected_status=1).stderr
+        assert read_shards(cluster) == {"a": original.read_bytes()}
+    assert {"a": put_shard(cluster, "a")} == read_shards(cluster)
+    cluster.run_command("archive-1", "rm", "shards/a")
+    put_with_token(original)
+    assert read_shards(cluster) == {"a": original.read_bytes()}

@@ -42,6 +42,7 @@ void ShardCollection::load_retirements() {
 void ShardCollection::discard_candidates() {
   is_scan_outdated_ = is_scan_outdated_ || has_candidates();
   candidate_keys_.clear();
+  unused_retirement_names_.clear();
   sweeper_.remove_own_sweep();
 }
 
@@ -51,6 +52,7 @@ void ShardCollection::run_pass(const ShardUsageReader& get_usage) {
   if (!is_scan_due(get_usage)) return;
   is_scan_outdated_ = true;  // Until this pass has succeeded.
   std::set<std::string> candidate_keys = std::exchange(candidate_keys_, {});
+  std::set<std::string> swept_names = std::exchange(unused_retirement_names_, {});
   ShardScan scan = sweeper_.sweep_keys(candidate_keys, [&] {
     ShardUsage usage = get_usage();
     add_unresolved_contents(usage);
@@ -59,7 +61,8 @@ void ShardCollection::run_pass(const ShardUsageReader& get_usage) {
   candidate_keys_ = std::move(scan.unused_keys);
   retained_digests_ = std::move(scan.retained_digests);
   base_objects_ = std::move(scan.base_objects);
-  is_scan_outdated_ = !remove_finished_retirements(scan.entries);
+  if (!candidate_keys.empty()) swept_names.clear();
+  is_scan_outdated_ = !remove_finished_retirements(scan.entries, swept_names);
 }
 
 // An entry may also have no content, or that of a restore, which can be encoded again.
@@ -95,8 +98,9 @@ void ShardCollection::add_unresolved_contents(ShardUsage& usage) const {
   }
 }
 
-// Returns false if a deletion is unfinished.
-bool ShardCollection::remove_finished_retirements(const std::map<std::string, ShardEntry>& entries) {
+// Returns false if a deletion is unfinished. This pass has swept the content of the retirements swept_names.
+bool ShardCollection::remove_finished_retirements(const std::map<std::string, ShardEntry>& entries,
+                                                  const std::set<std::string>& swept_names) {
   const auto is_named = [&](const ShardEntry& entry) {
     return entries.contains(entry.object) && entries.at(entry.object) == entry;
   };
@@ -108,10 +112,14 @@ bool ShardCollection::remove_finished_retirements(const std::map<std::string, Sh
   for (const auto& [name, retirement] : retirements_) {
     if (retirement.deletion_time && std::ranges::any_of(retirement.entries, is_named)) {
       are_deletions_finished = false;
-    } else if (!has_candidates() && std::ranges::none_of(retirement.entries, is_retained)) {
-      keys.push_back(join_key(kShardRetirementsKey, name));
+    } else if (std::ranges::none_of(retirement.entries, is_retained)) {
+      unused_retirement_names_.insert(name);
+      if (!has_candidates() || swept_names.contains(name))
+        keys.push_back(join_key(kShardRetirementsKey, name));
     }
   }
+  // A restart forgets the candidates, and only a retirement makes the next process scan.
+  if (has_candidates() && !keys.empty() && keys.size() == retirements_.size()) keys.pop_back();
   remove_unused_keys(store_, keys);
   return are_deletions_finished;
 }

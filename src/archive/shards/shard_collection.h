@@ -30,11 +30,13 @@ class ShardCollection {
   bool is_scan_due(const ShardUsageReader& get_usage) const;
   bool is_old_content(const ShardEntry& entry) const;
   void add_unresolved_contents(ShardUsage& usage) const;
-  bool remove_finished_retirements(const std::map<std::string, ShardEntry>& entries);
+  bool remove_finished_retirements(const std::map<std::string, ShardEntry>& entries,
+                                   const std::set<std::string>& swept_names);
 
   ObjectStore& store_;
   std::map<std::string, Retirement> retirements_;
   std::set<std::string> candidate_keys_;
+  std::set<std::string> unused_retirement_names_;  // The last scan has made their content candidates.
   std::set<Sha256Digest> retained_digests_;
   std::set<std::string> base_objects_;
   std::optional<WallTime> retention_time_;

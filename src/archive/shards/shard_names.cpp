@@ -15,6 +15,8 @@ namespace {
 
 // For more names, the listing of all versions usually takes fewer requests than one listing for each.
 constexpr std::size_t kMaximumSeparatelyListedNameCount = 256;
+constexpr int kMaximumPutAttemptCount = 10;
+constexpr const char* kExclusiveSuffix = "-exclusive";  // Ends the version of a put without may_replace.
 
 std::map<std::string, NameVersions> list_prefixed_names(ObjectStore& store, std::string_view prefix) {
   std::map<std::string, NameVersions> names;
@@ -32,15 +34,71 @@ std::map<std::string, NameVersions> list_prefixed_names(ObjectStore& store, std:
 }
 
 // It is only a hint for the collector. An entry with no content stands for one that is unknown.
-std::optional<ShardEntry> find_replaced_entry(ObjectStore& store, const std::string& object,
-                                              const NameVersions& versions) {
-  if (versions.empty()) return std::nullopt;
+ShardEntry find_replaced_entry(ObjectStore& store, const std::string& object, const NameVersions& versions) {
   try {
     return read_name_state(store, compute_name_hash(object), versions).entry.value_or(ShardEntry{object});
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kMalformedData) throw;
     return ShardEntry{object};
   }
+}
+
+// The intent protects the payload from every later sweep, and the check detects an earlier one. The index key
+// precedes the commit, so that every shard is listed whenever the put is interrupted.
+void write_intent(ObjectStore& store, const ShardEntry& entry) {
+  store.create_records(
+      {{format_version_key(compute_name_hash(entry.object), entry.version, kIntentRecordSuffix),
+        encode_record(entry)},
+       {format_index_key(entry), wrap_record({})}});
+  if (!entry.is_inline &&
+      !is_payload_retained(store, entry.content.payload_sha256, load_condemned_keys(store))) {
+    throw Error(ErrorCode::kUnavailable, "the payload of shard '{}' was removed during its put: put it again",
+                entry.object);
+  }
+}
+
+void write_put_record(ObjectStore& store, const ShardEntry& entry, Bytes inline_payload,
+                      const ShardWriteGuard* guard) {
+  const std::string key = format_entry_key(entry);
+  const Bytes record = encode_record(NameRecord{entry.object, entry.content, entry.put_time, entry.is_inline,
+                                                std::move(inline_payload), entry.version});
+  // An existing record may be from this request's first attempt. If it is gone, a later put has replaced it.
+  if ((guard == nullptr || guard->has_record()) &&
+      (store.create_record(key, record) || store.read_record(key).value_or(record) == record))
+    return;
+  throw Error(ErrorCode::kUnavailable,
+              "the put of shard '{}' was aborted while this archive node was decommissioned: put it again",
+              entry.object);
+}
+
+void abort_failed_put(ObjectStore& store, const ShardEntry& entry) {
+  try {
+    abort_shard_version(store, compute_name_hash(entry.object), entry.version);
+    request_collection(store, {});
+  } catch (const Error& error) {
+    spdlog::warn("the put of shard '{}' stays pending until this node restarts: {}", entry.object,
+                 error.what());
+  }
+}
+
+bool has_equal_file(const ShardEntry& left, const ShardEntry& right) {
+  return left.content.sha256 == right.content.sha256 &&
+         left.content.is_directory == right.content.is_directory;
+}
+
+void require_no_other_content(ObjectStore& store, const ShardEntry& entry) {
+  const std::optional<ShardEntry> current_entry = find_entry_for_deletion(store, entry.object, WallTime());
+  if (current_entry && !has_equal_file(*current_entry, entry))
+    throw Error(ErrorCode::kAlreadyExists, "shard '{}' exists with other content", entry.object);
+}
+
+bool may_be_hidden_by_exclusive_put(ObjectStore& store, const ShardEntry& entry,
+                                    const NameVersions& versions) {
+  return std::any_of(versions.upper_bound(entry.version), versions.end(), [&](const auto& item) {
+    if (!item.first.ends_with(kExclusiveSuffix)) return false;
+    const std::optional<ShardEntry> intent = find_intent(store, compute_name_hash(entry.object), item.first);
+    return !intent || !has_equal_file(*intent, entry);
+  });
 }
 
 }  // namespace
@@ -104,50 +162,39 @@ std::vector<ShardEntry> list_shards(ObjectStore& store, std::string_view prefix)
   return shards;
 }
 
-// The intent protects the payload from every later sweep, and the check detects an earlier one. The index key
-// precedes the commit, so that every shard is listed whenever the put is interrupted.
-void write_shard_version(ObjectStore& store, const ShardEntry& entry, Bytes inline_payload,
-                         const ShardWriteGuard* guard) {
-  const std::string name_hash = compute_name_hash(entry.object);
-  store.create_records(
-      {{format_version_key(name_hash, entry.version, kIntentRecordSuffix), encode_record(entry)},
-       {format_index_key(entry), wrap_record({})}});
-  if (!entry.is_inline &&
-      !is_payload_retained(store, entry.content.payload_sha256, load_condemned_keys(store))) {
-    throw Error(ErrorCode::kUnavailable, "the payload of shard '{}' was removed during its put: put it again",
-                entry.object);
-  }
-  const std::string key = format_entry_key(entry);
-  const Bytes record = encode_record(NameRecord{entry.object, entry.content, entry.put_time, entry.is_inline,
-                                                std::move(inline_payload), entry.version});
-  // An existing record may be from this request's first attempt. If it is gone, a later put has replaced it.
-  if ((guard == nullptr || guard->has_record()) &&
-      (store.create_record(key, record) || store.read_record(key).value_or(record) == record))
-    return;
-  throw Error(ErrorCode::kUnavailable,
-              "the put of shard '{}' was aborted while this archive node was decommissioned: put it again",
-              entry.object);
+void write_shard_version(ObjectStore& store, const ShardEntry& entry, Bytes inline_payload) {
+  write_intent(store, entry);
+  write_put_record(store, entry, std::move(inline_payload), /*guard=*/nullptr);
 }
 
-std::optional<ShardEntry> commit_shard_version(ObjectStore& store, ShardEntry entry, Bytes inline_payload,
-                                               const ShardWriteGuard* guard) {
+// An exclusive put reads the name after it has written its intent, and every put lists the name after its
+// commit. So either the exclusive put sees the other's content and fails, or the other sees its intent and
+// starts again.
+std::vector<ShardEntry> commit_shard_version(ObjectStore& store, const ShardEntry& entry,
+                                             const Bytes& inline_payload, bool may_replace,
+                                             const ShardWriteGuard* guard) {
   const std::string name_hash = compute_name_hash(entry.object);
-  const NameVersions versions = list_name_versions(store, name_hash);
-  std::optional<ShardEntry> replaced_entry = find_replaced_entry(store, entry.object, versions);
-  entry.version = create_shard_version(store, versions, entry.put_time);
-  try {
-    write_shard_version(store, entry, std::move(inline_payload), guard);
-  } catch (const Error&) {
+  std::vector<ShardEntry> replaced_entries;
+  ShardEntry attempt = entry;
+  NameVersions versions = list_name_versions(store, name_hash);
+  for (int attempt_count = 0; attempt_count < kMaximumPutAttemptCount; ++attempt_count) {
+    if (!versions.empty()) replaced_entries.push_back(find_replaced_entry(store, entry.object, versions));
+    attempt.version =
+        create_shard_version(store, versions, entry.put_time) + (may_replace ? "" : kExclusiveSuffix);
     try {
-      abort_shard_version(store, name_hash, entry.version);
-      request_collection(store, {});
-    } catch (const Error& error) {
-      spdlog::warn("the put of shard '{}' stays pending until this node restarts: {}", entry.object,
-                   error.what());
+      write_intent(store, attempt);
+      if (!may_replace) require_no_other_content(store, entry);
+      write_put_record(store, attempt, inline_payload, guard);
+    } catch (const Error&) {
+      abort_failed_put(store, attempt);
+      throw;
     }
-    throw;
+    versions = list_name_versions(store, name_hash);
+    if (!may_be_hidden_by_exclusive_put(store, attempt, versions)) return replaced_entries;
   }
-  return replaced_entry;
+  request_collection(store, std::move(replaced_entries));
+  throw Error(ErrorCode::kUnavailable, "{} other puts of shard '{}' have overlapped this one: put it again",
+              kMaximumPutAttemptCount, entry.object);
 }
 
 }  // namespace obt

@@ -18,12 +18,13 @@ std::optional<Bytes> find_inline_payload(ObjectStore& store, const std::string& 
 // Sorted by name, with numbers compared by value.
 std::vector<ShardEntry> list_shards(ObjectStore& store, std::string_view prefix);
 
-// Makes `entry` the name's newest version, and returns the entry that it has replaced. Throws kUnavailable if
-// the collector may delete the payload, or has aborted the put. `guard` is that of the payload's upload.
-std::optional<ShardEntry> commit_shard_version(ObjectStore& store, ShardEntry entry, Bytes inline_payload,
-                                               const ShardWriteGuard* guard = nullptr);
-// The same for an entry that has its version, as in a copy from another store. A failed call may be repeated.
-void write_shard_version(ObjectStore& store, const ShardEntry& entry, Bytes inline_payload,
-                         const ShardWriteGuard* guard = nullptr);
+// Makes `entry` the name's newest version, and returns the entries that it has replaced. Throws kUnavailable
+// if the collector may delete the payload, or has aborted the put. `guard` is that of the payload's upload.
+// Without may_replace, it throws kAlreadyExists rather than hide a confirmed put of other content.
+std::vector<ShardEntry> commit_shard_version(ObjectStore& store, const ShardEntry& entry,
+                                             const Bytes& inline_payload, bool may_replace,
+                                             const ShardWriteGuard* guard = nullptr);
+// Writes an entry that has its version, as in a copy from another store. A failed call may be repeated.
+void write_shard_version(ObjectStore& store, const ShardEntry& entry, Bytes inline_payload);
 
 }  // namespace obt

@@ -59,16 +59,13 @@ Content load_or_store_delta(ObjectStore& store, const Content& content, const Ba
   return load_record<Content>(store, key).value_or(content);
 }
 
-// Returns the entry that it has replaced.
-std::optional<ShardEntry> commit_shard(ObjectStore& store, ShardEntry& entry, EncodedShard encoded,
-                                       const ShardWriteGuard& guard) {
+void store_derived_records(ObjectStore& store, ShardEntry& entry, EncodedShard encoded) {
   Content& content = entry.content;
   content.can_be_base = !encoded.file.index.empty();
   if (content.can_be_base) store_checkpoint(store, {content, std::move(encoded.file.index)});
   if (encoded.is_zstd_stream ||
       encoded.file.zstd_body_bytes > kMinimumRecompressibleFraction * content.payload_bytes)
     request_recompression(store, content);
-  return commit_shard_version(store, entry, {}, &guard);
 }
 
 Content store_shard(ObjectStore& store, const ShardUpload& upload, const ShardEncoder& encoder) {
@@ -86,14 +83,11 @@ Content store_shard(ObjectStore& store, const ShardUpload& upload, const ShardEn
     entry.content = checkpoint;
     encoded = {std::move(file)};
   }
-  const std::optional<ShardEntry> previous_entry =
-      commit_shard(store, entry, std::move(encoded), checkpoint_guard ? *checkpoint_guard : *guard);
+  store_derived_records(store, entry, std::move(encoded));
+  std::vector<ShardEntry> replaced_entries = commit_shard_version(
+      store, entry, {}, upload.may_replace, checkpoint_guard ? &*checkpoint_guard : &*guard);
   guard.reset();
-  if (previous_entry) {
-    request_collection(store, {*previous_entry});
-  } else if (is_encoded_twice) {
-    request_collection(store, {});
-  }
+  if (!replaced_entries.empty() || is_encoded_twice) request_collection(store, std::move(replaced_entries));
   return entry.content;
 }
 
@@ -102,8 +96,9 @@ Content store_small_shard(ObjectStore& store, const ShardUpload& upload, ByteVie
   if (upload.may_inline && shard.encoded.file.index.empty()) {
     ShardEntry entry{upload.object, {.is_directory = upload.is_directory}, upload.time, /*is_inline=*/true};
     describe_shard_payload(entry.content, shard.encoded, shard.payload.size(), compute_sha256(shard.payload));
-    if (const std::optional<ShardEntry> previous_entry = commit_shard_version(store, entry, shard.payload))
-      request_collection(store, {*previous_entry});
+    std::vector<ShardEntry> replaced_entries =
+        commit_shard_version(store, entry, shard.payload, upload.may_replace);
+    if (!replaced_entries.empty()) request_collection(store, std::move(replaced_entries));
     return entry.content;
   }
   return store_shard(store, upload, [&](const PayloadSink& sink) {
@@ -120,10 +115,18 @@ Content put_shard(ObjectStore& store, const ShardUpload& upload) {
   InputStream input(std::cref(upload.source));
   const ByteView sample =
       input.peek_bytes(std::min(kShardSampleBytes, upload.size_bytes.value_or(kShardSampleBytes) + 1));
-  if (sample.size() <= kMaximumSmallShardBytes) return store_small_shard(store, upload, sample);
-  return store_shard(
-      store, upload,
-      select_fast_encoder(sample, std::bind_front(&InputStream::read_bytes, &input), upload.thread_count));
+  try {
+    if (sample.size() <= kMaximumSmallShardBytes) return store_small_shard(store, upload, sample);
+    return store_shard(
+        store, upload,
+        select_fast_encoder(sample, std::bind_front(&InputStream::read_bytes, &input), upload.thread_count));
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) throw;
+    // A put reads only what it has written.
+    throw Error(ErrorCode::kUnavailable,
+                "the store was unmounted or lost data during the put of shard '{}': {}", upload.object,
+                error.what());
+  }
 }
 
 void read_shard_file(ObjectStore& store, const Content& content, Range range, const ByteSink& sink,

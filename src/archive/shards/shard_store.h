@@ -14,6 +14,7 @@ struct ShardUpload {
   std::optional<WallTime> time;
   std::optional<std::uint64_t> size_bytes;
   bool may_inline = false;  // Whether a small payload goes into its name record.
+  bool may_replace = true;  // Otherwise the put throws kAlreadyExists if the name has other content.
 };
 
 // These implement the methods of Archive with the same names.

@@ -141,6 +141,23 @@ TEST_P(ShardCollectionTest, PutOfContentThatIsBeingDeletedKeepsItsOwnCopy) {
   EXPECT_EQ(count_payloads(), 1);
 }
 
+TEST_P(ShardCollectionTest, RemovesRetirementsWhileAnotherShardIsReplacedBeforeEachPass) {
+  for (int index = 0; index < 11; ++index) put_bytes("model", random.draw_bytes(100));
+  const std::vector<std::string> names = store->list_children(kShardRetirementsKey);
+  ASSERT_THAT(names, SizeIs(10));
+  for (int index = 0; index < 8; ++index) {
+    put_bytes("other", random.draw_bytes(100));
+    run_passes(1);
+  }
+  EXPECT_THAT(store->list_children(kShardRetirementsKey),
+              testing::Each(testing::Not(testing::AnyOfArray(names))));
+  EXPECT_THAT(store->list_children(kShardRetirementsKey), SizeIs(1));
+  restart_gateway();  // The last record makes the new process collect the rest.
+  run_passes();
+  EXPECT_THAT(store->list_children(kShardRetirementsKey), IsEmpty());
+  EXPECT_EQ(count_payloads(), 2);
+}
+
 TEST_P(ShardCollectionTest, DeletionSparesALaterPut) {
   put_bytes("a", as_bytes("content"));
   const std::vector<ShardEntry> entries = list_shards(*store, "");

@@ -73,6 +73,23 @@ TEST_P(ShardDiskTest, DeletionFreesAFullDiskAndSparesPulledContent) {
   EXPECT_TRUE(archive.read_bytes(entries.front()) == pulled_bytes);
 }
 
+TEST(ShardUnmountTest, PutIsUnavailableIfTheStoreIsUnmountedMeanwhile) {
+  SimulatedStore archive;
+  const Bytes bytes = archive.random.draw_bytes(3 * kMinimumPartBytes);
+  const ByteSource read_bytes = create_memory_source(bytes);
+  const ByteSource source = [&](MutableByteView chunk) {
+    if (archive.disk.get_status("/store/staging"))
+      archive.disk.rename_path("/store", "/unmounted", RenameMode::kNoReplace);
+    return read_bytes(chunk);
+  };
+  try {
+    put_shard(*archive.store, {.object = "a", .source = source});
+    ADD_FAILURE() << "the put has succeeded";
+  } catch (const Error& error) {
+    EXPECT_EQ(error.get_code(), ErrorCode::kUnavailable) << error.what();
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Sizes, ShardDiskTest, testing::Values(20'000, 100'000));
 
 }  // namespace
