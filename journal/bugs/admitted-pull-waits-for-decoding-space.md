@@ -14,5 +14,6 @@ deadlines, as the `space` tester, a model, showed. A pull now stays admitted if 
 
 **Test.** `test_admission_counts_the_decoding_space_of_a_begun_pull`.
 
-**Open.** The `deletions` tester, a model, showed that an admitted pull also becomes `infeasible` once both ETAs lie in a later pass, although it ends in time.
-No fix was built: the schedule would have to know of the pause. One case of `test_pull_that_fits_the_next_pass_is_on_track` is expected to fail.
+**Second fix.** The `deletions` tester, a model, showed that the sum counts the gap before a later pass twice. The schedule need not know of the pause: the other pull's ETA already
+covers the bytes of both, which take the same time in either order. The paused pull ends at that ETA plus its own processing time. That omits the uplink's idle time while the other is
+decoded, so a pull that just fits a pass can slip into the next one. Test: `test_pull_that_fits_the_next_pass_is_on_track`.

@@ -1,4 +1,4 @@
-# Fragments that precede the reply get a distant deadline refused (open)
+# Fragments that precede the reply get a distant deadline refused
 
 A developer, a model, found it by reading, and the simulator shows it.
 
@@ -6,6 +6,9 @@ A developer, a model, found it by reading, and the simulator shows it.
 
 **Cause.** The node accepts fragments before it knows that the payload needs decoding space. `PullReserver::select_pulls` pauses only a pull without data, so the reservation fails.
 
-**Not fixed.** The node would have to reject such fragments, which delays urgent pulls on every disk, or discard data that it has acknowledged. The refusal loses nothing, and the request can be repeated.
+**Fix.** The node discards those fragments, and the pull pauses like any other. That first looked too costly, but the failed reservation discarded them too. Rejecting every fragment
+before the reply would delay urgent pulls on every disk.
 
-**Test.** `CompactDeadlineTest.KnownIssueFragmentsThatPrecedeTheReplyGetADistantDeadlineRefused`, expected to fail.
+**Cost.** What arrived before the reply crosses the uplink again, only on a disk that cannot decode both pulls.
+
+**Test.** `CompactDeadlineTest.FragmentsThatPrecedeTheReplyGetNoDistantDeadlineRefused`.

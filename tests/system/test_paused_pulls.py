@@ -15,10 +15,7 @@ from test_full_disks import (  # noqa: F401
 # ruff: noqa: F811
 
 
-@pytest.mark.parametrize(
-    "deadline",
-    ["3h", pytest.param("50m", marks=pytest.mark.xfail(strict=True, reason="the gap counts twice"))],
-)
+@pytest.mark.parametrize("deadline", ["3h", "50m"])
 def test_pull_that_fits_the_next_pass_is_on_track(mount_disk, fleet, deadline):
     mount_disk(fleet.get_data_directory("sat-01"), 220)
     limit_space_link(fleet, rate_mbps=1)  # Each pull takes five to eight minutes.

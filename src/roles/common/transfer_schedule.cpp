@@ -210,6 +210,15 @@ std::vector<TransferDemand> TransferSchedule::list_demands(
   return demands;
 }
 
+// The ETA of `other` counts the bytes of both, which take the same time in either order.
+std::optional<WallTime> TransferSchedule::estimate_eta_after(const CustodyEntry& entry,
+                                                             const CustodyEntry& other) const {
+  const std::optional<WallTime> eta = get_booking(entry.id).eta;
+  const std::optional<WallTime> other_eta = get_booking(other.id).eta;
+  if (!eta || !other_eta) return std::nullopt;
+  return std::max(*eta, *other_eta + describe_demand(entry).processing_time);
+}
+
 TransferDemand TransferSchedule::describe_demand(const CustodyEntry& entry) const {
   const Manifest& manifest = *entry.manifest;
   const std::uint64_t size_bytes = entry.get_payload_range().size();

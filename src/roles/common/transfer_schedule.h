@@ -22,6 +22,8 @@ class TransferSchedule {
   std::optional<std::string> find_refusal_reason(const Manifest& manifest, std::uint64_t payload_bytes);
 
   const Booking& get_booking(const TransferId& id) const { return slots_.get(id).booking; }
+  // The ETA of `entry` if it pauses until `other`, which it outranks, is visible.
+  std::optional<WallTime> estimate_eta_after(const CustodyEntry& entry, const CustodyEntry& other) const;
   SendRank get_rank(const CustodyEntry& entry) const { return get_booking(entry.id).rank; }
   // The first pushes in send order that have bytes left to send.
   std::vector<TransferId> list_next_pushes(std::size_t maximum_count) const;

@@ -1,6 +1,4 @@
 // A deadline is admitted only if nothing known prevents it, and an admitted deadline is met.
-#include <gtest/gtest-spi.h>
-
 #include <fstream>
 #include <random>
 
@@ -357,8 +355,8 @@ using CompactDeadlineTest = SimulatedDeadlineTest;
 INSTANTIATE_TEST_SUITE_P(, CompactDeadlineTest, testing::Values(LinkProtocol::kCompact),
                          [](const auto& test_info) { return std::string(to_string(test_info.param)); });
 
-// Expected to fail. The disk holds both files, but only one compressed payload beside them.
-TEST_P(CompactDeadlineTest, KnownIssueFragmentsThatPrecedeTheReplyGetADistantDeadlineRefused) {
+// The disk holds both files, but only one compressed payload beside them.
+TEST_P(CompactDeadlineTest, FragmentsThatPrecedeTheReplyGetNoDistantDeadlineRefused) {
   const TemporaryDirectory directory;
   add_pass(kStation, 1s, 60s);
   add_transfer(Direction::kPull, "bulk", 8'000'000, 1s);
@@ -380,8 +378,7 @@ TEST_P(CompactDeadlineTest, KnownIssueFragmentsThatPrecedeTheReplyGetADistantDea
         pair == NodePair(kStation, kSatellite) && 6s < time && time < 9s && size_bytes < 1000;
     return is_dropped ? std::nullopt : std::optional<Duration>(0s);
   };
-  const std::string state = get_urgent_state();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "visible"), "refused");
+  EXPECT_EQ(get_urgent_state(), "visible");
 }
 
 TEST_P(SimulatedDeadlineTest, OneWayPassAdmitsNoDeadline) {

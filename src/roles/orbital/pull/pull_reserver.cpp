@@ -63,13 +63,14 @@ std::vector<CustodyEntry*> PullReserver::select_pulls(std::uint64_t lookahead_by
   std::set<std::string_view> paused_streams;  // Their next pull waits until another has been decoded.
   for (CustodyEntry* entry : entries) {
     const Manifest& request = *entry->manifest;
-    const bool has_data = !ledger_.get_held_ranges(*entry).empty();
+    bool has_data = !ledger_.get_held_ranges(*entry).empty();
     const bool is_due = lookahead_bytes > 0 || urgent_count > 0 || space_.is_reserved(entry->id) ||
                         is_unreserved(*entry) || has_data;
     const bool is_urgent = urgent_count > 0;
     if (is_urgent && needs_storage_now(entry)) --urgent_count;
     if (unreserved_ids.contains(request.stream)) continue;
     const bool is_deferred = !is_due || deferred_streams.contains(request.stream);
+    if (!is_deferred && has_data) has_data = !discard_early_fragments(*entry);
     if (!is_deferred && !has_data && lookahead_bytes > 0 && !paused_streams.contains(request.stream) &&
         !space_.reserve_file(*entry, get_storage_bytes(*entry)) && will_free_decoding_space(*entry) &&
         space_.reserve_file(*entry, get_storage_bytes(*entry), /*is_data_due=*/false)) {
@@ -102,6 +103,16 @@ std::vector<CustodyEntry*> PullReserver::select_pulls(std::uint64_t lookahead_by
 // Fragments can overtake the reply that tells the file's size.
 bool PullReserver::admit_fragment(const CustodyEntry& entry, const PayloadDescriptor& descriptor) {
   return !is_unreserved(entry) && space_.reserve_file(entry, descriptor.size_bytes);
+}
+
+// They were admitted before the reply told that they need decoding space, and only a pull without data can
+// pause.
+bool PullReserver::discard_early_fragments(CustodyEntry& entry) {
+  const bool must_pause = !space_.reserve_file(entry, get_storage_bytes(entry)) &&
+                          will_free_decoding_space(entry) &&
+                          space_.reserve_file(entry, get_storage_bytes(entry), /*is_data_due=*/false);
+  if (must_pause) ledger_.release_payload(entry);
+  return must_pause;
 }
 
 std::optional<Reason> PullReserver::explain_storage_wait(const CustodyEntry& entry) const {
@@ -147,13 +158,10 @@ bool PullReserver::will_free_decoding_space(const CustodyEntry& entry) const {
       });
 }
 
-// The sum of the two waits has a margin, because the ETA of `other` includes the bytes that outrank it.
 bool PullReserver::has_time_for_both(const CustodyEntry& entry, const CustodyEntry& other) const {
-  const std::optional<WallTime> eta = schedule_.get_booking(entry.id).eta;
-  const std::optional<WallTime> other_eta = schedule_.get_booking(other.id).eta;
-  return eta && other_eta && !is_blocked(other) && inbox_.get_queue().find_predecessor(other) == nullptr &&
-         !inbox_.find_failure(other) &&
-         *eta + (*other_eta - loop_.get_wall_time()) <= entry.manifest->deadline;
+  const std::optional<WallTime> eta = schedule_.estimate_eta_after(entry, other);
+  return eta && eta <= entry.manifest->deadline && !is_blocked(other) &&
+         inbox_.get_queue().find_predecessor(other) == nullptr && !inbox_.find_failure(other);
 }
 
 // The schedule does not know that a pull pauses until one that it outranks has been decoded.

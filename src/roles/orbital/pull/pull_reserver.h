@@ -24,6 +24,7 @@ class PullReserver {
   bool has_time_for_both(const CustodyEntry& entry, const CustodyEntry& other) const;
   bool awaits_less_urgent_pull(const CustodyEntry& entry) const;
   bool is_unreserved(const CustodyEntry& entry) const;
+  bool discard_early_fragments(CustodyEntry& entry);  // Returns whether it has.
   bool reclaim_storage(const CustodyEntry& entry);
   void cancel_reservation(CustodyEntry& entry);
   void save_reservation(CustodyEntry& entry);
