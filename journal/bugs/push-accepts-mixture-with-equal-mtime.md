@@ -9,6 +9,6 @@ and the visible directory had one file of each version.
 
 **Fix.** That change is undone: every change of a source's ctime fails the push.
 
-**Cost.** Creating or deleting a hard link to a source file fails its push again.
+**Cost.** Creating or deleting a hard link to a source file failed its push again, until [inotify told the two apart](push-fails-for-hard-link.md).
 
 **Test.** `DirectoryUploadTest.FailsIfAnUnreadMemberIsOverwrittenWithEqualSizeAndTime`.

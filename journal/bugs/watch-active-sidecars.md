@@ -31,3 +31,5 @@ A database that is the job's state no longer makes a checkpoint wait.
 ## Test
 
 `tests/system/test_watch_sidecars.py`, and `VolatileUploadTest`.
+
+**Closed.** [Commits replace the inference](../watch.md#commits-replace-the-inference): these rules and their tests are deleted, and `watch` names what it cannot prove.

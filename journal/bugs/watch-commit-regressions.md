@@ -30,3 +30,5 @@ Found by the `saves` tester, a model. The fixes of watch-trusts-change-times.md 
 
 Each row has one at the end of `tests/system/test_watch_commits.py` or `test_watch_sidecars.py`.
 No test has a birth time in the future, which needs a mounted disk image; the tester's script does.
+
+**Closed.** [Commits replace the inference](../watch.md#commits-replace-the-inference): these rules and their tests are deleted, and `watch` names what it cannot prove.

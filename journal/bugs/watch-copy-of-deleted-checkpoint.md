@@ -30,3 +30,5 @@ None.
 ## Test
 
 `test_copy_with_the_times_of_a_deleted_checkpoint_is_archived`, which is expected to fail.
+
+**Closed.** [Commits replace the inference](../watch.md#commits-replace-the-inference): these rules and their tests are deleted, and `watch` names what it cannot prove.

@@ -29,3 +29,5 @@ If a job continues a series with a smaller model or shard that is neither a pick
 
 `test_truncated_hdf5_numpy_and_message_pack_files_are_not_pushed` and `test_short_file_of_an_unknown_format_becomes_latest_only_if_its_size_repeats`. For the rest,
 `test_file_in_an_unknown_format_is_not_pushed_after_its_writer_crashed`, which is expected to fail.
+
+**Closed.** [Commits replace the inference](../watch.md#commits-replace-the-inference): these rules and their tests are deleted, and `watch` names what it cannot prove.

@@ -17,3 +17,5 @@ Found by the `clients` tester, a model. The fix that gave a final model its subd
 The files then equal those of a save that stopped in one of its own subdirectories. `watch` names the truncated file; delete the export.
 
 **Test.** `tests/system/test_watch_omissions.py`. `test_crashed_export_does_not_block_rewritten_weights` is expected to fail.
+
+**Closed.** [Commits replace the inference](../watch.md#commits-replace-the-inference): these rules and their tests are deleted, and `watch` names what it cannot prove.

@@ -14,3 +14,5 @@ it would also match a constant file, whose next rewrite may be the start of the 
 **Cost.** One note in the state file for each identical rewrite within 30 s of the save.
 
 **Test.** `test_identical_rewrite_of_a_stale_sidecar_does_not_hide_the_next_rewrite`. Its second case is expected to fail.
+
+**Closed.** [Commits replace the inference](../watch.md#commits-replace-the-inference): these rules and their tests are deleted, and `watch` names what it cannot prove.

@@ -37,3 +37,5 @@ A push starts 1 s after the last write. A watcher that runs as another user than
 ## Test
 
 `tests/system/test_watch_rules.py` has each case, and `test_watch_random.py` random jobs.
+
+**Closed.** [Commits replace the inference](../watch.md#commits-replace-the-inference): these rules and their tests are deleted, and `watch` names what it cannot prove.

@@ -10,3 +10,5 @@ What remains of a find of the `clients` tester, a model (watch-copies-exports-an
 all jobs that copy their checkpoints in. Copy to a temporary name, and rename the directory.
 
 **Test.** `test_interrupted_rsync_that_sent_the_marker_first_is_not_pushed` is expected to fail.
+
+**Since then.** [The new `watch`](../watch.md#commits-replace-the-inference) withholds it if its siblings have a weights file that it lacks. Without a sibling, no watcher can tell.

@@ -14,3 +14,5 @@ Found by the `saves` tester, a model. Partly open.
 **Cost.** None.
 
 **Test.** `test_tensor_file_follows_each_marker_after_an_upgrade`. Its second case is expected to fail.
+
+**Closed.** [Commits replace the inference](../watch.md#commits-replace-the-inference): these rules and their tests are deleted, and `watch` names what it cannot prove.

@@ -19,3 +19,5 @@ A sharded subdirectory that is saved slowly after `training_args.bin` resembles 
 **Test.** In `tests/system/test_watch_omissions.py`: `test_final_model_has_a_whole_sharded_export`, `test_index_does_not_apply_to_shards_of_another_directory`
 and `test_incomplete_sharded_export_gives_status_5`, whose cases `other_name` and `two_variants` are expected to fail.
 So is `test_final_model_waits_for_a_subdirectory_that_follows_its_marker`.
+
+**Closed.** [Commits replace the inference](../watch.md#commits-replace-the-inference): these rules and their tests are deleted, and `watch` names what it cannot prove.

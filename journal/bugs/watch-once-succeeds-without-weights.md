@@ -16,3 +16,5 @@ file with `model` in its name. Of the other tensor files in the watched director
 which resembles a save that has not reached its tracker. `watch` names both.
 
 **Test.** `tests/system/test_watch_omissions.py`. `test_weights_with_any_name_give_status_5` and `test_later_save_that_leaves_the_tracker_unchanged_gives_status_5` are expected to fail.
+
+**Closed.** [Commits replace the inference](../watch.md#commits-replace-the-inference): these rules and their tests are deleted, and `watch` names what it cannot prove.

@@ -32,3 +32,5 @@ marker: see [the open cases](watch-rename-without-evidence.md).
 ## Test
 
 `tests/system/test_watch_rules.py`, from `test_chmod_does_not_finish_an_overwrite_that_crashed_in_its_last_file` to `test_stream_name_of_maximum_length_has_a_late_stream`.
+
+**Closed.** [Commits replace the inference](../watch.md#commits-replace-the-inference): these rules and their tests are deleted, and `watch` names what it cannot prove.

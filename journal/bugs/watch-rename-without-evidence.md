@@ -26,3 +26,5 @@ A copy whose marker came between its files may wait for a `touch` if no watcher 
 
 `test_rename_that_the_watcher_sees_commits_a_parallel_copy` and the test after it. `test_rename_does_not_finish_an_overwrite_that_recreated_a_file`,
 `test_rename_of_the_directory_commits_a_parallel_copy` and `test_rename_to_a_numbered_name_does_not_finish_an_immediate_overwrite` are expected to fail.
+
+**Since then.** [The new `watch`](../watch.md#commits-replace-the-inference) never pushes a name without a step, and the tests above are deleted. No watcher can tell a numbered name that was overwritten unseen.

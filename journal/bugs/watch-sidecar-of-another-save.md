@@ -31,3 +31,5 @@ A push is up to 15 s later, and later checkpoints wait with it. A checkpoint cro
 
 In `test_watch_sidecars.py`, from `test_database_that_is_newer_than_the_marker_is_reported` on. `test_overwrite_that_crashed_after_its_database_is_not_pushed` and
 `test_sidecar_of_the_previous_save_is_replaced_once_it_is_rewritten` show what remains, and are expected to fail.
+
+**Since then.** [The new `watch`](../watch.md#commits-replace-the-inference) never pushes a name without a step, and the tests above are deleted. No watcher can tell a numbered name that was overwritten unseen.

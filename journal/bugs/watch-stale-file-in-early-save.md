@@ -17,3 +17,5 @@ as the `repairs` tester, a model, showed; 0.3.0 kept the whole save. The fix sta
 
 **Test.** `test_tensor_file_stays_stale_in_an_early_save`, whose second case is expected to fail, `test_sidecar_stays_stale_in_an_early_save` and
 `test_tensor_file_that_begins_each_save_stops_being_stale_after_a_slow_save`.
+
+**Closed.** [Commits replace the inference](../watch.md#commits-replace-the-inference): these rules and their tests are deleted, and `watch` names what it cannot prove.

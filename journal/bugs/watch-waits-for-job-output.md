@@ -10,3 +10,5 @@ Found by the `exports` tester, a model. The fix in watch-omits-files-named-like-
 which is worse. Such a log is a member of the final model, which waits while it grows.
 
 **Tests.** `test_final_model_omits_job_output_with_a_server_name` is expected to fail. `test_final_model_keeps_files_with_a_long_epoch_number` guards the other case.
+
+**Closed.** [Commits replace the inference](../watch.md#commits-replace-the-inference): these rules and their tests are deleted, and `watch` names what it cannot prove.

@@ -4,28 +4,19 @@ import io
 import json
 import pickle
 import struct
-import subprocess
-import time
 import zipfile
 from contextlib import contextmanager
 from pathlib import Path
 
 from command_support import list_transfers, write_random_file
 
-TIMESTAMP_RESOLUTION_S = 0.02
-
 
 def create_torch_bytes(**state):
     output = io.BytesIO()
     with zipfile.ZipFile(output, "w") as archive:
-        archive.writestr("archive/data.pkl", pickle.dumps(state, 2))
-        archive.writestr("archive/data/0", bytes(1000))
+        archive.writestr(zipfile.ZipInfo("archive/data.pkl"), pickle.dumps(state, 2))
+        archive.writestr(zipfile.ZipInfo("archive/data/0"), bytes(1000))
     return output.getvalue()
-
-
-def read_torch_state(path):
-    with zipfile.ZipFile(path) as archive:
-        return pickle.loads(archive.read("archive/data.pkl"))
 
 
 def create_safetensors_bytes():
@@ -33,9 +24,8 @@ def create_safetensors_bytes():
     return struct.pack("<Q", len(header)) + header + bytes(100)
 
 
-def read_birth_time_ns(path):
-    text = subprocess.check_output(["stat", "--format=%.9W", path], text=True)
-    return int("".join(filter(str.isdigit, text)))
+def create_dcp_metadata(rank_count):
+    return pickle.dumps({"storage_data": [f"__{rank}_0.distcp" for rank in range(rank_count)]}, 4)
 
 
 TORCH_BYTES = create_torch_bytes()
@@ -46,16 +36,16 @@ class TrainingDirectory:
     def __init__(self, cluster, path):
         self.cluster = cluster
         self.path = path
+        self.stream = "s"
 
     def write_files(self, prefix, contents):
         for name, content in contents.items():
             write_random_file(self.path / prefix / name, 0).write_bytes(content)
-        time.sleep(TIMESTAMP_RESOLUTION_S)
 
     def watch_once(self, *arguments, **options):
         """Returns the names that were pushed."""
         result = self.cluster.run_command(
-            "sat-01", "watch", self.path, "--stream", "s", "--once", "--json", *arguments, **options
+            "sat-01", "watch", self.path, "--stream", self.stream, "--once", "--json", *arguments, **options
         )
         self.messages = result.stderr
         return [json.loads(line)["name"] for line in result.stdout.splitlines()]
@@ -64,7 +54,7 @@ class TrainingDirectory:
     def run_watcher(self, *arguments):
         """Yields a function that returns its output."""
         log_path = self.path.with_name("watch.log")
-        command = ("sat-01", "watch", self.path, "--stream", "s", *arguments)
+        command = ("sat-01", "watch", self.path, "--stream", self.stream, *arguments)
         with (
             log_path.open("a") as log,
             self.cluster.start_command(*command, stdout=log, stderr=log) as watcher,

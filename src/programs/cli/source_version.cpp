@@ -187,6 +187,13 @@ std::uint64_t compute_crc64(ByteView bytes, std::uint64_t previous_crc) {
   return crc64_ecma_refl(previous_crc, bytes.data(), bytes.size());
 }
 
+std::uint64_t compute_source_crc64(const ByteSource& source) {
+  Bytes chunk(256 * kKibibyte);
+  std::uint64_t crc = 0;
+  while (const std::size_t size = source(chunk)) crc = compute_crc64({chunk.data(), size}, crc);
+  return crc;
+}
+
 ByteSource create_rereading_source(ByteSource source, ByteSource second_source, std::uint64_t size_bytes,
                                    std::string name) {
   return std::bind_front(&RereadingSource::read_bytes,

@@ -56,6 +56,7 @@ class WriteDetector {
 FileDescriptor open_source_file(const Path& path);
 
 std::uint64_t compute_crc64(ByteView bytes, std::uint64_t previous_crc);
+std::uint64_t compute_source_crc64(const ByteSource& source);  // Reads it to its end.
 
 // Delivers the size_bytes of `source`, but the last only once `second_source` has given the same checksum.
 // Otherwise it throws kInvalidArgument. Every first read precedes every second one, so the source had this

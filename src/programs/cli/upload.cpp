@@ -5,7 +5,7 @@
 
 #include <utility>
 
-#include "base/platform/file_descriptor.h"
+#include "base/platform/posix_file_system.h"
 #include "format/content/tar_packer.h"
 #include "programs/cli/source_version.h"
 
@@ -67,14 +67,10 @@ class FileReader {
 
 class DirectoryReader {
  public:
-  DirectoryReader(const Path& path, const std::vector<std::string>& member_names,
-                  const VolatileFiles& volatile_files)
-      : file_system_(path, volatile_files),
-        packer_(file_system_, path, CacheMode::kBuffered, member_names),
-        remaining_bytes_(packer_.compute_size_bytes()),
-        needs_second_read_(file_system_.has_snapshot_without_content()) {
+  explicit DirectoryReader(const Path& path)
+      : packer_(file_system_, path), remaining_bytes_(packer_.compute_size_bytes()) {
     for (const TarEntry& entry : packer_.get_entries()) {
-      if (entry.is_directory || file_system_.has_snapshot(path / entry.path)) continue;
+      if (entry.is_directory) continue;
       const FileDescriptor file = open_source_file(path / entry.path);
       versions_.emplace_back(path / entry.path, detector_.watch_file(file.get()));
       needs_second_read_ = needs_second_read_ || !are_writes_timestamped(file.get());
@@ -98,13 +94,13 @@ class DirectoryReader {
   }
 
  private:
-  SnapshotFileSystem file_system_;
+  PosixFileSystem file_system_;
   TarPacker packer_;
   ByteSource source_ = packer_.create_source();
   std::uint64_t remaining_bytes_;
   WriteDetector detector_;
   std::vector<std::pair<std::string, FileVersion>> versions_;  // By path.
-  bool needs_second_read_;
+  bool needs_second_read_ = false;
 };
 
 template <typename Reader>
@@ -120,21 +116,19 @@ Upload open_file_upload(FileDescriptor file, const Path& path) {
   return {path.filename(), false, reader->get_remaining_bytes(), create_checked_source(reader, path)};
 }
 
-Upload open_directory_upload(const Path& path, const std::vector<std::string>& member_names,
-                             const VolatileFiles& volatile_files) {
-  const auto reader = std::make_shared<DirectoryReader>(path, member_names, volatile_files);
+Upload open_directory_upload(const Path& path) {
+  const auto reader = std::make_shared<DirectoryReader>(path);
   const Path name = (std::filesystem::absolute(path) / "").lexically_normal().parent_path().filename();
   return {name, true, reader->get_remaining_bytes(), create_checked_source(reader, path)};
 }
 
 }  // namespace
 
-Upload open_upload(const Path& path, const std::vector<std::string>& member_names,
-                   const VolatileFiles& volatile_files) {
+Upload open_upload(const Path& path) {
   if (path == "-") return open_file_upload(FileDescriptor(dup(STDIN_FILENO), "read standard input"), "stdin");
   const std::string operation = "open " + path.string();
   FileDescriptor file(open(path.c_str(), O_RDONLY), operation);
-  return std::filesystem::is_directory(path) ? open_directory_upload(path, member_names, volatile_files)
+  return std::filesystem::is_directory(path) ? open_directory_upload(path)
                                              : open_file_upload(std::move(file), path);
 }
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/http_message.h"
-#include "programs/cli/snapshot_file_system.h"
+#include "base/core/file_system.h"
 
 namespace obt {
 
@@ -14,8 +14,6 @@ struct Upload {
   ByteSource source;
 };
 
-// "-" is standard input. member_names is as in TarPacker. Of a directory, volatile_files may change.
-Upload open_upload(const Path& path, const std::vector<std::string>& member_names = {},
-                   const VolatileFiles& volatile_files = {});
+Upload open_upload(const Path& path);  // "-" is standard input.
 
 }  // namespace obt

@@ -105,7 +105,7 @@ std::string read_whole_upload(const Upload& upload) {
 
 // Accepts each idempotency key once, as a node does.
 struct FakeNode {
-  void drain_outbox(Outbox& outbox) {
+  void drain_outbox(CheckpointOutbox& outbox) {
     const auto handle_entry = [&](const OutboxEntry& entry, const Upload* upload) {
       if (upload == nullptr) {
         reported_names.insert(entry.record.name);
@@ -114,7 +114,7 @@ struct FakeNode {
       contents[upload->name] = read_whole_upload(*upload);
       if (keys.insert(entry.record.idempotency_key).second) names.push_back(upload->name);
     };
-    while (outbox.drain_first_entry(handle_entry) == Outbox::DrainResult::kRemoved) continue;
+    while (outbox.drain_first_entry(handle_entry) == CheckpointOutbox::DrainResult::kRemoved) continue;
   }
 
   std::set<std::string> keys;
@@ -140,7 +140,7 @@ struct RotatingJob {
       for (const char* file : {"model", "ranks/0"}) write_file(path / file);
     }
     contents[name] = read_whole_upload(open_upload(path));
-    Outbox outbox = open_outbox();
+    CheckpointOutbox outbox = open_outbox();
     const auto delete_source = [&](const OutboxEntry&) { file_system.remove_path(path); };
     ASSERT_TRUE(
         try_commit(outbox, {.source_path = path, .capture_mode = mode, .handle_capture = delete_source}));
@@ -148,7 +148,9 @@ struct RotatingJob {
     outbox.supersede_entries(keep_latest);
   }
 
-  Outbox open_outbox() const { return {file_system, root / "job/outbox", Outbox::Mode::kCreateIfMissing}; }
+  CheckpointOutbox open_outbox() const {
+    return {file_system, root / "job/outbox", CheckpointOutbox::Mode::kCreateIfMissing};
+  }
 
   FileSystem& file_system;
   Path root;
@@ -173,7 +175,7 @@ bool check_crash_point(CrashKind kind, std::uint64_t crash_index, std::uint64_t 
   RotatingJob job{file_system, root};
   FakeNode node;
   const auto drain_outbox = [&] {
-    Outbox outbox = job.open_outbox();
+    CheckpointOutbox outbox = job.open_outbox();
     node.drain_outbox(outbox);
   };
   const std::uint64_t operation_index = file_system.simulated.get_operation_count() + crash_index;
@@ -257,7 +259,8 @@ class OutboxTest : public testing::Test {
 
   TemporaryDirectory directory_;
   PosixFileSystem file_system_;
-  Outbox outbox_{file_system_, directory_.get_path() / "outbox", Outbox::Mode::kCreateIfMissing};
+  CheckpointOutbox outbox_{file_system_, directory_.get_path() / "outbox",
+                           CheckpointOutbox::Mode::kCreateIfMissing};
   FakeNode node_;
 };
 

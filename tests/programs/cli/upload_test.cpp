@@ -182,59 +182,5 @@ TEST_P(HardLinkUploadTest, FailsIfEveryLinkIsDeleted) {
 
 INSTANTIATE_TEST_SUITE_P(FileOrDirectory, HardLinkUploadTest, testing::Bool());
 
-class VolatileUploadTest : public testing::Test {
- protected:
-  VolatileUploadTest() {
-    for (const char* name : {"model.pt", "status.json", "train.log", "write.lock"})
-      write_text(name, "original");
-  }
-
-  void write_text(const Path& name, const std::string& text, std::ios::openmode mode = std::ios::trunc) {
-    std::ofstream(directory_.get_path() / name, mode) << text;
-  }
-
-  Upload open_directory() const {
-    return open_upload(directory_.get_path(), {},
-                       {.paths = {"status.json", "train.log", "write.lock"},
-                        .is_appended = [](const Path& path) { return path == "train.log"; },
-                        .is_omitted = [](const Path& path) { return path == "new.tmp"; }});
-  }
-
-  static std::uint64_t compute_upload_crc(const Upload& upload) {
-    Bytes chunk(kMebibyte);
-    std::uint64_t crc = 0;
-    while (const std::size_t size = upload.source(chunk)) crc = compute_crc64({chunk.data(), size}, crc);
-    return crc;
-  }
-
-  TemporaryDirectory directory_;
-};
-
-TEST_F(VolatileUploadTest, HasTheVolatileFilesAsTheyWereAtItsStart) {
-  const std::uint64_t expected_crc = compute_upload_crc(open_upload(directory_.get_path()));
-  const Upload upload = open_directory();
-  write_text("status.json", "new");
-  write_text("train.log", "appended", std::ios::app);
-  write_text("new.tmp", "created");
-  std::filesystem::remove(directory_.get_path() / "write.lock");
-  EXPECT_EQ(compute_upload_crc(upload), expected_crc);
-}
-
-TEST_F(VolatileUploadTest, HasThePrefixOfALogThatExceedsTheMemoryLimit) {
-  std::filesystem::resize_file(directory_.get_path() / "train.log", kMaximumSnapshotBytes + 1);
-  const std::uint64_t expected_crc = compute_upload_crc(open_upload(directory_.get_path()));
-  const Upload upload = open_directory();
-  write_text("train.log", "appended", std::ios::app);
-  EXPECT_EQ(compute_upload_crc(upload), expected_crc);
-}
-
-TEST_F(VolatileUploadTest, FailsIfAnotherFileChangesOrAppears) {
-  for (const char* name : {"model.pt", "optimizer.pt"}) {
-    const Upload upload = open_directory();
-    write_text(name, "new");
-    EXPECT_THROW(compute_upload_crc(upload), Error);
-  }
-}
-
 }  // namespace
 }  // namespace obt

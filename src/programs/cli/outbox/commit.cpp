@@ -134,13 +134,13 @@ class Capture {
 
 }  // namespace
 
-std::optional<OutboxEntry> try_commit(Outbox& outbox, CommitRequest request) {
+std::optional<OutboxEntry> try_commit(CheckpointOutbox& outbox, CommitRequest request) {
   normalize_request(request);
   FileSystem& file_system = outbox.get_file_system();
   const std::vector<TarEntry> source_entries = list_source(file_system, request);
   OutboxRecord record{request.name, request.source_path, request.idempotency_key};
   for (const TarEntry& entry : source_entries) record.size_bytes += entry.size_bytes;
-  std::optional<Outbox::Reservation> reservation = outbox.reserve_entry(
+  std::optional<CheckpointOutbox::Reservation> reservation = outbox.reserve_entry(
       record, request.limit_bytes.value_or(file_system.get_available_bytes(outbox.get_directory())),
       request.keep_latest);
   if (!reservation) return std::nullopt;

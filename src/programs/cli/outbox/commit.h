@@ -18,15 +18,15 @@ struct CommitRequest {
   std::vector<std::string> member_names;  // Default: all children of the directory.
   CaptureMode capture_mode = CaptureMode::kAutomatic;
   std::optional<std::uint64_t> limit_bytes;  // Default: the free space of the outbox's file system.
-  std::uint32_t keep_latest = 0;             // As in Outbox::reserve_entry().
-  std::string idempotency_key;               // Default: random.
+  std::uint32_t keep_latest = 0;             // As in CheckpointOutbox::reserve_entry().
+  std::string idempotency_key;               // The checksum is appended. Default: random.
   // Called between the phases, when the job may delete the source. It may throw to cancel the commit.
   std::function<void(const OutboxEntry&)> handle_capture = [](const OutboxEntry&) {};
 };
 
 // Returns the entry once it is durable, or nullopt at once if the outbox is full. If it throws, nothing is
 // committed.
-std::optional<OutboxEntry> try_commit(Outbox& outbox, CommitRequest request);
+std::optional<OutboxEntry> try_commit(CheckpointOutbox& outbox, CommitRequest request);
 
 // Throws if the outbox would be a part of the source. Call it before the outbox is created.
 void check_outbox_location(const Path& outbox_directory, const CommitRequest& request);

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/platform/posix_file_system.h"
 #include "programs/cli/text_format.h"
 
 namespace obt {
@@ -11,7 +12,7 @@ namespace {
 
 constexpr Duration kOutboxPollInterval = 50ms;
 
-std::optional<OutboxEntry> find_first_entry(const Outbox& outbox) try {
+std::optional<OutboxEntry> find_first_entry(const CheckpointOutbox& outbox) try {
   std::vector<OutboxEntry> entries = outbox.list_entries();
   return entries.empty() ? std::nullopt : std::optional(std::move(entries.front()));
 } catch (const Error&) {
@@ -20,7 +21,7 @@ std::optional<OutboxEntry> find_first_entry(const Outbox& outbox) try {
 
 }  // namespace
 
-Drainer::Drainer(ClientSession& session, const SubmissionOptions& options, Outbox& outbox)
+Drainer::Drainer(ClientSession& session, const SubmissionOptions& options, CheckpointOutbox& outbox)
     : session_(session), options_(options), outbox_(outbox) {
   if (const std::string stream = outbox.bind_stream(options.stream); stream != options.stream) {
     throw UsageError(
@@ -31,7 +32,7 @@ Drainer::Drainer(ClientSession& session, const SubmissionOptions& options, Outbo
 
 void Drainer::drain_until(const std::function<bool()>& should_stop) {
   while (!should_stop()) {
-    if (!is_retry_due() || drain_entry() != Outbox::DrainResult::kRemoved)
+    if (!is_retry_due() || drain_entry() != CheckpointOutbox::DrainResult::kRemoved)
       std::this_thread::sleep_for(failure_ ? 5 * kOutboxPollInterval : kOutboxPollInterval);
   }
 }
@@ -39,9 +40,9 @@ void Drainer::drain_until(const std::function<bool()>& should_stop) {
 ExitStatus Drainer::finish_draining(Duration timeout) {
   const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout;
   while (true) {
-    const std::optional<Outbox::DrainResult> result = drain_entry();
-    if (result == Outbox::DrainResult::kEmpty) return ExitStatus::kSuccess;
-    if (result == Outbox::DrainResult::kLocked) std::this_thread::sleep_for(kOutboxPollInterval);
+    const std::optional<CheckpointOutbox::DrainResult> result = drain_entry();
+    if (result == CheckpointOutbox::DrainResult::kEmpty) return ExitStatus::kSuccess;
+    if (result == CheckpointOutbox::DrainResult::kLocked) std::this_thread::sleep_for(kOutboxPollInterval);
     if (result) continue;
     if (!outbox_.supersede_entries(options_.keep_latest).empty()) continue;
     if (failure_->status == ExitStatus::kAbandonedOrFailed || std::chrono::steady_clock::now() >= deadline)
@@ -50,14 +51,14 @@ ExitStatus Drainer::finish_draining(Duration timeout) {
   }
 }
 
-std::optional<Outbox::DrainResult> Drainer::drain_entry() {
+std::optional<CheckpointOutbox::DrainResult> Drainer::drain_entry() {
   const MonotonicTime start_time = std::chrono::steady_clock::now();
   try {
-    // A launcher may delete the job's directory, and the outbox with it.
-    outbox_.create_if_missing();
     // Otherwise the node applies keep_latest, and only to pushes that have not started.
-    if (failure_ && options_.keep_latest > 0) outbox_.supersede_entries(options_.keep_latest);
-    const Outbox::DrainResult result = outbox_.drain_first_entry(std::bind_front(&Drainer::push_entry, this));
+    if (failure_ && options_.keep_latest > 0 && failure_->index > 0)
+      outbox_.supersede_entries(options_.keep_latest);
+    const CheckpointOutbox::DrainResult result =
+        outbox_.drain_first_entry(std::bind_front(&Drainer::push_entry, this));
     failure_.reset();
     return result;
   } catch (const std::runtime_error& error) {
@@ -111,6 +112,17 @@ bool Drainer::is_retry_due() const {
   if (!failure_ || std::chrono::steady_clock::now() >= failure_->retry_time) return true;
   const std::optional<OutboxEntry> entry = find_first_entry(outbox_);
   return entry && (entry->index != failure_->index || entry->state == OutboxState::kSuperseded);
+}
+
+ExitStatus drain_outbox(ClientSession& session, const SubmissionOptions& options, const Path& directory,
+                        const std::function<bool()>& should_finish, Duration timeout) {
+  if (should_finish() && !exists(directory))
+    fmt::print(stderr, "obt: {} did not exist, so nothing was committed to it\n", directory.string());
+  PosixFileSystem file_system;
+  CheckpointOutbox outbox(file_system, directory, CheckpointOutbox::Mode::kCreateIfMissing);
+  Drainer drainer(session, options, outbox);
+  drainer.drain_until(should_finish);
+  return drainer.finish_draining(timeout);
 }
 
 std::string describe_entry(const OutboxEntry& entry) {

@@ -9,7 +9,7 @@ namespace obt {
 class Drainer {
  public:
   // Throws UsageError if the outbox belongs to another stream.
-  Drainer(ClientSession& session, const SubmissionOptions& options, Outbox& outbox);
+  Drainer(ClientSession& session, const SubmissionOptions& options, CheckpointOutbox& outbox);
 
   void drain_until(const std::function<bool()>& should_stop);  // Retries every failure.
   // Waits for running commits, and retries a failure other than a damaged entry for `timeout`. Returns
@@ -25,16 +25,20 @@ class Drainer {
     MonotonicTime retry_time;
   };
 
-  std::optional<Outbox::DrainResult> drain_entry();  // nullopt after a failure, which it reports.
+  std::optional<CheckpointOutbox::DrainResult> drain_entry();  // nullopt after a failure, which it reports.
   void push_entry(const OutboxEntry& entry, const Upload* upload);
   void record_failure(const std::runtime_error& error, MonotonicTime start_time);
   bool is_retry_due() const;
 
   ClientSession& session_;
   const SubmissionOptions& options_;
-  Outbox& outbox_;
+  CheckpointOutbox& outbox_;
   std::optional<Failure> failure_;
 };
+
+// `obt watch --outbox`. Creates the outbox if it is missing.
+ExitStatus drain_outbox(ClientSession& session, const SubmissionOptions& options, const Path& directory,
+                        const std::function<bool()>& should_finish, Duration timeout);
 
 std::string describe_entry(const OutboxEntry& entry);  // "entry 7 (checkpoint-70)"
 std::string explain_entry_state(const OutboxEntry& entry);

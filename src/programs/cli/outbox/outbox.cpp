@@ -47,14 +47,14 @@ bool is_committed(const OutboxEntry& entry) {
 
 }  // namespace
 
-Outbox::Outbox(FileSystem& file_system, Path directory, Mode mode)
+CheckpointOutbox::CheckpointOutbox(FileSystem& file_system, Path directory, Mode mode)
     : file_system_(file_system), directory_(std::move(directory)) {
   if (mode == Mode::kCreateIfMissing) create_if_missing();
   if (!file_system_.get_status(entries_directory_))
     throw Error(ErrorCode::kNotFound, "{} is no outbox", directory_.string());
 }
 
-void Outbox::create_if_missing() {
+void CheckpointOutbox::create_if_missing() {
   if (file_system_.get_status(entries_directory_)) return;
   if (!file_system_.get_status(directory_)) {
     create_directories_durably(file_system_, directory_);
@@ -71,11 +71,13 @@ void Outbox::create_if_missing() {
   file_system_.create_directory(entries_directory_);
 }
 
-std::vector<OutboxEntry> Outbox::list_entries() const { return read_entries(lock_and_read_listing()); }
+std::vector<OutboxEntry> CheckpointOutbox::list_entries() const {
+  return read_entries(lock_and_read_listing());
+}
 
-std::optional<Outbox::Reservation> Outbox::reserve_entry(const OutboxRecord& record,
-                                                         std::uint64_t limit_bytes,
-                                                         std::uint32_t keep_latest) {
+std::optional<CheckpointOutbox::Reservation> CheckpointOutbox::reserve_entry(const OutboxRecord& record,
+                                                                             std::uint64_t limit_bytes,
+                                                                             std::uint32_t keep_latest) {
   const FileDescriptor list_lock = lock_list();
   const Listing listing = read_listing();
   const std::vector<OutboxEntry> entries = read_entries(listing);
@@ -100,15 +102,14 @@ std::optional<Outbox::Reservation> Outbox::reserve_entry(const OutboxRecord& rec
   return Reservation{{.index = index, .record = record}, *std::move(entry_lock), is_source_known};
 }
 
-void Outbox::seal_entry(Reservation& reservation, const std::function<void()>& verify_data) {
+void CheckpointOutbox::seal_entry(Reservation& reservation, const std::function<void()>& verify_data) {
   OutboxEntry& entry = reservation.entry;
   const Path data_path = get_data_path(entry.index);
   const Upload upload = open_data(entry.index);
   entry.record.size_bytes = *upload.size_bytes;
-  Bytes chunk(256 * kKibibyte);
-  while (const std::size_t size = upload.source(chunk))
-    entry.record.crc64 = compute_crc64({chunk.data(), size}, entry.record.crc64);
+  entry.record.crc64 = compute_source_crc64(upload.source);
   verify_data();
+  entry.record.idempotency_key += fmt::format("-{:x}", entry.record.crc64);
 
   std::vector<Path> files;
   std::vector<Path> directories = {get_entry_path(entry.index)};
@@ -126,8 +127,10 @@ void Outbox::seal_entry(Reservation& reservation, const std::function<void()>& v
   entry.state = OutboxState::kCommitted;
 }
 
-Outbox::DrainResult Outbox::drain_first_entry(const EntryHandler& handle_entry) {
-  const Listing listing = lock_and_read_listing();
+CheckpointOutbox::DrainResult CheckpointOutbox::drain_first_entry(const EntryHandler& handle_entry) {
+  // An idle drainer must not create the lock file, because the job may be deleting this directory.
+  if (!file_system_.get_status(entries_directory_)) return DrainResult::kEmpty;
+  const Listing listing = read_listing().indexes.empty() ? Listing() : lock_and_read_listing();
   if (listing.indexes.empty()) {
     delete_removed_entries();
     return DrainResult::kEmpty;
@@ -156,7 +159,7 @@ Outbox::DrainResult Outbox::drain_first_entry(const EntryHandler& handle_entry) 
   return DrainResult::kRemoved;
 }
 
-std::vector<OutboxEntry> Outbox::supersede_entries(std::uint32_t keep_latest) {
+std::vector<OutboxEntry> CheckpointOutbox::supersede_entries(std::uint32_t keep_latest) {
   std::vector<OutboxEntry> entries = list_entries();
   std::erase_if(entries, std::not_fn(is_committed));
   if (keep_latest == 0 || entries.size() <= keep_latest) return {};
@@ -182,7 +185,7 @@ std::vector<OutboxEntry> Outbox::supersede_entries(std::uint32_t keep_latest) {
   return superseded_entries;
 }
 
-OutboxEntry Outbox::discard_entry(std::uint64_t index) {
+OutboxEntry CheckpointOutbox::discard_entry(std::uint64_t index) {
   const auto make_missing_error = [&] {
     return Error(ErrorCode::kNotFound, "outbox {} has no entry {}", directory_.string(), index);
   };
@@ -195,20 +198,22 @@ OutboxEntry Outbox::discard_entry(std::uint64_t index) {
   return *entry;
 }
 
-std::string Outbox::bind_stream(const std::string& stream) {
+std::string CheckpointOutbox::bind_stream(const std::string& stream) {
   const FileDescriptor list_lock = lock_list();
   const Path path = directory_ / "stream";
   if (!file_system_.get_status(path)) replace_file_durably(file_system_, path, as_bytes(stream));
   return std::string(as_text(read_whole_file(file_system_, path)));
 }
 
-Path Outbox::get_entry_path(std::uint64_t index) const {
+Path CheckpointOutbox::get_entry_path(std::uint64_t index) const {
   return entries_directory_ / fmt::format("{:08}", index);
 }
 
-Path Outbox::get_removed_path(std::uint64_t index) const { return get_entry_path(index) += kRemovedSuffix; }
+Path CheckpointOutbox::get_removed_path(std::uint64_t index) const {
+  return get_entry_path(index) += kRemovedSuffix;
+}
 
-FileDescriptor Outbox::lock_list() const {
+FileDescriptor CheckpointOutbox::lock_list() const {
   FileDescriptor file = open_outbox_lock(directory_, O_RDWR);
   struct flock lock = describe_byte_lock(F_WRLCK, 0);
   check_system_call(TEMP_FAILURE_RETRY(fcntl(file.get(), F_OFD_SETLKW, &lock)),
@@ -216,7 +221,7 @@ FileDescriptor Outbox::lock_list() const {
   return file;
 }
 
-std::optional<FileDescriptor> Outbox::try_lock_entry(std::uint64_t index) const {
+std::optional<FileDescriptor> CheckpointOutbox::try_lock_entry(std::uint64_t index) const {
   FileDescriptor file = open_outbox_lock(directory_, O_RDWR);
   struct flock lock = describe_byte_lock(F_WRLCK, index);
   const int result = fcntl(file.get(), F_OFD_SETLK, &lock);
@@ -225,7 +230,7 @@ std::optional<FileDescriptor> Outbox::try_lock_entry(std::uint64_t index) const 
   return file;
 }
 
-Outbox::Listing Outbox::read_listing() const {
+CheckpointOutbox::Listing CheckpointOutbox::read_listing() const {
   Listing listing;
   for (const std::string& name : file_system_.list_directory(entries_directory_)) {
     const std::uint64_t index = std::strtoull(name.c_str(), nullptr, 10);
@@ -238,12 +243,12 @@ Outbox::Listing Outbox::read_listing() const {
 }
 
 // Without the lock, a listing could miss an entry that is created during it, and yet have a later one.
-Outbox::Listing Outbox::lock_and_read_listing() const {
+CheckpointOutbox::Listing CheckpointOutbox::lock_and_read_listing() const {
   const FileDescriptor list_lock = lock_list();
   return read_listing();
 }
 
-std::optional<OutboxEntry> Outbox::read_entry(std::uint64_t index, bool has_other_owner) const {
+std::optional<OutboxEntry> CheckpointOutbox::read_entry(std::uint64_t index, bool has_other_owner) const {
   using enum OutboxState;
   const Path path = get_entry_path(index);
   OutboxEntry entry{.index = index};
@@ -264,7 +269,7 @@ std::optional<OutboxEntry> Outbox::read_entry(std::uint64_t index, bool has_othe
   return entry;
 }
 
-std::vector<OutboxEntry> Outbox::read_entries(const Listing& listing) const {
+std::vector<OutboxEntry> CheckpointOutbox::read_entries(const Listing& listing) const {
   const FileDescriptor file = open_outbox_lock(directory_, O_RDONLY);
   std::vector<OutboxEntry> entries;
   for (const std::uint64_t index : listing.indexes) {
@@ -276,13 +281,13 @@ std::vector<OutboxEntry> Outbox::read_entries(const Listing& listing) const {
   return entries;
 }
 
-void Outbox::write_record(const OutboxEntry& entry) {
+void CheckpointOutbox::write_record(const OutboxEntry& entry) {
   replace_file_durably(file_system_, get_entry_path(entry.index) / "record",
                        encode_outbox_record(entry.record));
 }
 
 // The file is a hint, so it needs no sync. It has one digest in each line, the newest first.
-bool Outbox::remember_source(const std::string& source_path) {
+bool CheckpointOutbox::remember_source(const std::string& source_path) {
   constexpr std::size_t kMaximumSourceCount = 1024;
   const Path path = directory_ / "sources";
   const auto file = file_system_.open_file(path, OpenMode::kCreateIfMissing, CacheMode::kBuffered);
@@ -293,7 +298,7 @@ bool Outbox::remember_source(const std::string& source_path) {
 }
 
 // Unlike open_upload(), it ignores ctimes, which the job's rotation changes.
-Upload Outbox::open_data(std::uint64_t index) const {
+Upload CheckpointOutbox::open_data(std::uint64_t index) const {
   const Path path = get_data_path(index);
   if (file_system_.get_status(path).value_or(FileStatus()).is_directory) {
     const auto packer = std::make_shared<TarPacker>(file_system_, path);
@@ -313,7 +318,7 @@ Upload Outbox::open_data(std::uint64_t index) const {
 }
 
 // The source throws instead of delivering its last bytes, so the node never accepts other content.
-Upload Outbox::open_verified_data(const OutboxEntry& entry) const {
+Upload CheckpointOutbox::open_verified_data(const OutboxEntry& entry) const {
   const auto run_read = [](const auto& read_data) {
     try {
       return read_data();
@@ -341,7 +346,7 @@ Upload Outbox::open_verified_data(const OutboxEntry& entry) const {
   return upload;
 }
 
-void Outbox::remove_entry(std::uint64_t index) {
+void CheckpointOutbox::remove_entry(std::uint64_t index) {
   {
     const FileDescriptor list_lock = lock_list();
     file_system_.rename_path(get_entry_path(index), get_removed_path(index), RenameMode::kReplace);
@@ -349,8 +354,8 @@ void Outbox::remove_entry(std::uint64_t index) {
   delete_removed_entries();
 }
 
-void Outbox::delete_removed_entries() {
-  const std::vector<std::uint64_t> indexes = lock_and_read_listing().removed_indexes;
+void CheckpointOutbox::delete_removed_entries() {
+  const std::vector<std::uint64_t> indexes = read_listing().removed_indexes;
   std::vector<Path> paths;
   for (const std::uint64_t index : indexes) {
     const Path path = index == indexes.back() ? get_removed_path(index) / "data" : get_removed_path(index);

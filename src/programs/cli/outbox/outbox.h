@@ -39,7 +39,7 @@ struct DamagedEntryError : Error {
 };
 
 // Thread-safe.
-class Outbox {
+class CheckpointOutbox {
  public:
   enum class Mode { kOpenExisting, kCreateIfMissing };
   enum class DrainResult { kEmpty, kLocked, kRemoved };
@@ -54,7 +54,7 @@ class Outbox {
     bool is_source_known = false;  // A recent entry had the same source_path.
   };
 
-  Outbox(FileSystem& file_system, Path directory, Mode mode);
+  CheckpointOutbox(FileSystem& file_system, Path directory, Mode mode);
 
   void create_if_missing();
 
@@ -89,7 +89,7 @@ class Outbox {
   Path get_removed_path(std::uint64_t index) const;
   FileDescriptor lock_list() const;
   std::optional<FileDescriptor> try_lock_entry(std::uint64_t index) const;
-  Listing read_listing() const;  // Requires lock_list().
+  Listing read_listing() const;  // Without lock_list(), it may miss entries that change meanwhile.
   Listing lock_and_read_listing() const;
   // nullopt if it has been removed. has_other_owner says whether another process has its lock.
   std::optional<OutboxEntry> read_entry(std::uint64_t index, bool has_other_owner) const;

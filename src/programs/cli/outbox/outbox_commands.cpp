@@ -20,7 +20,7 @@ struct CommitOptions {
   std::string timeout;
 };
 
-struct OutboxOptions {
+struct OutboxCommandOptions {
   Path directory;
   std::uint64_t index = 0;
 };
@@ -53,7 +53,7 @@ ExitStatus run_commit(const GlobalOptions& global_options, const CommitOptions& 
 
   check_outbox_location(options.outbox_directory, request);
   PosixFileSystem file_system;
-  Outbox outbox(file_system, options.outbox_directory, Outbox::Mode::kCreateIfMissing);
+  CheckpointOutbox outbox(file_system, options.outbox_directory, CheckpointOutbox::Mode::kCreateIfMissing);
   std::optional<OutboxEntry> entry = try_commit(outbox, request);
   if (!entry) {
     fmt::print(stderr, "obt: outbox {0} is full; waiting for `obt watch {0} --outbox` to push its entries\n",
@@ -77,13 +77,14 @@ ExitStatus run_commit(const GlobalOptions& global_options, const CommitOptions& 
   return ExitStatus::kSuccess;
 }
 
-ExitStatus run_outbox_list(const GlobalOptions& global_options, const OutboxOptions& options) {
+ExitStatus run_outbox_list(const GlobalOptions& global_options, const OutboxCommandOptions& options) {
   constexpr std::array kStateNames = {"committing", "committed", "blocked", "superseded", "interrupted"};
   PosixFileSystem file_system;
   Json entries = Json::array();
   std::vector<TableRow> rows = {{"INDEX", "NAME", "SIZE", "STATE", "REASON"}};
   for (const OutboxEntry& entry :
-       Outbox(file_system, options.directory, Outbox::Mode::kOpenExisting).list_entries()) {
+       CheckpointOutbox(file_system, options.directory, CheckpointOutbox::Mode::kOpenExisting)
+           .list_entries()) {
     const char* state = kStateNames.at(static_cast<std::size_t>(entry.state));
     entries.emplace_back(describe_entry_fields(entry))
         .update(
@@ -96,11 +97,11 @@ ExitStatus run_outbox_list(const GlobalOptions& global_options, const OutboxOpti
   return ExitStatus::kSuccess;
 }
 
-ExitStatus run_outbox_discard(const GlobalOptions& global_options, const OutboxOptions& options) {
+ExitStatus run_outbox_discard(const GlobalOptions& global_options, const OutboxCommandOptions& options) {
   // A drainer locks a blocked entry during each retry.
   const MonotonicTime deadline = std::chrono::steady_clock::now() + 5s;
   PosixFileSystem file_system;
-  Outbox outbox(file_system, options.directory, Outbox::Mode::kOpenExisting);
+  CheckpointOutbox outbox(file_system, options.directory, CheckpointOutbox::Mode::kOpenExisting);
   for (;; std::this_thread::sleep_for(50ms)) {
     try {
       const OutboxEntry entry = outbox.discard_entry(options.index);
@@ -157,7 +158,7 @@ void register_outbox_commands(Command root) {
   list.add_option("directory", &set_local_action(list, run_outbox_list).directory, "The outbox")
       .set_required();
   Command discard = outbox.add_subcommand("discard", "Delete an entry without pushing it");
-  OutboxOptions& options = set_local_action(discard, run_outbox_discard);
+  OutboxCommandOptions& options = set_local_action(discard, run_outbox_discard);
   discard.add_option("directory", &options.directory, "The outbox").set_required();
   discard.add_option("index", &options.index, "As `obt outbox list` shows it").set_required();
 }

@@ -1,537 +1,253 @@
 #include "programs/cli/watch/watcher.h"
 
 #include <fmt/format.h>
+#include <sys/file.h>
 
-#include <bit>
-#include <climits>
-#include <cstring>
+#include <ranges>
 
+#include "base/config/text_file.h"
+#include "base/core/file_operations.h"
 #include "format/manifest/hash_chain.h"
-#include "programs/cli/text_format.h"
-#include "programs/cli/watch/file_names.h"
+#include "migration/legacy_watch_state.h"
+#include "programs/cli/source_version.h"
 
 namespace obt {
 namespace {
 
-using enum Readiness;
-using Kind = SaveRecord::Kind;
+constexpr std::string_view kRemedy =
+    "If it is whole, use `obt push`. To archive each save, use `python -m obt` or `obt commit`";
+constexpr std::string_view kStateHeader = "obt-watch-state 5";
 
-constexpr std::string_view kLateStreamSuffix = ".late";
-// How long a whole checkpoint waits for what may never become one, because rotation may delete it meanwhile.
-constexpr Duration kMaximumHoldTime = 15s;
-
-void print_message(std::string_view name, std::string_view text) {
-  fmt::print(stderr, "obt: {} {}\n", escape_text(name), escape_text(text));
+std::set<std::uint64_t> compute_stamps(const std::map<Path, TarEntry>& entries) {
+  std::set<std::uint64_t> stamps;
+  for (const auto& [path, entry] : entries)
+    stamps.insert(compute_crc64(
+        as_bytes(fmt::format("{}/{}/{}", entry.path, entry.size_bytes, entry.modification_stamp)), 0));
+  return stamps;
 }
 
-// The digest keeps a truncated name distinct from `stream` and from the late streams of others.
-std::string format_late_stream(const std::string& stream) {
-  if (stream.size() + kLateStreamSuffix.size() <= NAME_MAX) return stream + std::string(kLateStreamSuffix);
-  const std::string suffix = fmt::format("-{}{}", compute_digest(stream), kLateStreamSuffix);
-  std::size_t prefix_bytes = NAME_MAX - suffix.size();
-  while (std::countl_one<std::uint8_t>(stream[prefix_bytes]) == 1) --prefix_bytes;  // A UTF-8 continuation.
-  return stream.substr(0, prefix_bytes) + suffix;
-}
-
-std::string compute_upload_sha256(const Upload& upload) {
-  Sha256Hasher hasher;
-  Bytes chunk(256 * kKibibyte);
-  while (const std::size_t count = upload.source(chunk)) hasher.append_bytes({chunk.data(), count});
-  return format_hex(hasher.get_digest());
-}
-
-bool is_live_push(const Json& push) {
-  return (push["state"] == "queued" || push["state"] == "active" || push["state"] == "visible") &&
-         !push.value("is_deleted", false);
-}
-
-// Lightning's save_last writes each checkpoint a second time, as last.ckpt or last-vN.ckpt. It need not be
-// pushed if the stream's newest push has the same bytes, and is visible or on its way.
-bool is_repeated_last_checkpoint(const Checkpoint& checkpoint, std::optional<std::uint64_t> size_bytes,
-                                 const Json& push) {
-  if (push.is_null() ||
-      !matches_any_pattern(checkpoint.get_path(), std::array{"last.ckpt", "last-v[0-9]*.ckpt"}))
-    return false;
-  return is_live_push(push) && push["name"] != checkpoint.name &&
-         push["size_bytes"] == size_bytes.value_or(0) &&
-         push["sha256"] == compute_upload_sha256(open_upload(checkpoint.get_path()));
-}
-
-bool has_same_files(const Inspection& left, const Inspection& right) {
-  return left.member_names == right.member_names &&
-         left.tree.compute_version() == right.tree.compute_version() &&
-         std::ranges::all_of(left.tree.files, [&](const auto& entry) {
-           return is_scratch_file(entry.first) || right.tree.files.contains(entry.first);
-         });
-}
-
-// A job goes on writing its logs during an upload. The files that it wrote last are the likeliest to change.
-VolatileFiles list_volatile_files(const Inspection& inspection) {
-  const CheckpointTree& tree = inspection.tree;
-  // Until then, a new sidecar may be a part of the save, such as its tokenizer, and restarts the push.
-  const bool is_timeout_expired = !is_recent(inspection.save_time, kSidecarWriteTime);
-  VolatileFiles files{
-      .is_appended = has_appendable_format, .is_omitted = [&tree, is_timeout_expired](const Path& file) {
-        return !tree.files.contains(file) &&
-               (is_scratch_file(file) || is_log_file(file) || (is_timeout_expired && is_sidecar_file(file)));
-      }};
-  for (const auto& [file, metadata] : tree.files) {
-    if (!metadata.is_state) files.paths.push_back(file);
+// The weights files that no index or rank count names.
+std::set<Path> list_unindexed_files(const CheckpointFiles& files) {
+  std::set<Path> paths;
+  for (const auto& [path, entry] : files.entries) {
+    if (has_weights_extension(path) &&
+        !matches_any_pattern(path, {"*.distcp", "*_states.pt", "rng_state*", "*-of-*"}))
+      paths.insert(path);
   }
-  std::ranges::sort(files.paths, std::greater(),
-                    [&](const Path& file) { return tree.files.at(file).write_time; });
-  return files;
-}
-
-std::vector<Path> list_unfinished_sidecars(const Inspection& inspection) {
-  std::vector<Path> files;
-  for (const auto& [file, metadata] : inspection.tree.files) {
-    if (is_unfinished_sidecar(inspection, file)) files.push_back(file);
-  }
-  return files;
-}
-
-// The scan counts an export below a final model as its member, but only the newest push is repeated for it.
-std::optional<Path> find_unpushed_export(const Checkpoint& checkpoint, const SaveRecord& record) {
-  if (checkpoint.inspection.member_names.empty() || record.version == checkpoint.version) return std::nullopt;
-  return checkpoint.inspection.tree.find_state_file([&](const Path& file, const FileMetadata& metadata) {
-    return metadata.write_time > record.write_time && is_model_weights_file(file);
-  });
+  return paths;
 }
 
 }  // namespace
 
-ScanOutcome Watcher::push_ready_checkpoints() {
-  const MonotonicTime start_time = std::chrono::steady_clock::now();
-  // One scan can miss a checkpoint that finishes or is renamed during it, and yet see a later one.
-  const bool needs_second_scan = scan_checkpoints();
-  ScanOutcome outcome{.scan_time = std::chrono::steady_clock::now() - start_time};
-  if (needs_second_scan) scan_checkpoints();
-  update_unpushed();
-  wait_messages_.clear();
-  for (const UnreadablePath& path : result_.unreadable_paths) {
-    wait_messages_.push_back(fmt::format("{} is unreadable: {}", path.name, path.error));
-    outcome.has_left_out = true;
-  }
-  std::string blocker;      // The name of a checkpoint for which later ones wait.
-  std::string active_name;  // Of one for which they wait for kMaximumHoldTime.
-  for (std::size_t index = 0; index < result_.checkpoints.size(); ++index) {
-    const Checkpoint& checkpoint = result_.checkpoints[index];
-    // Each push is evidence for the checkpoints after it.
-    Assessment assessment = assessments_[index].archived != nullptr || assessments_[index].finding.is_ready()
-                                ? get_assessor().assess_checkpoint(checkpoint)
-                                : assessments_[index];
-    if (!outcome.error && may_be_copy(checkpoint, assessment)) {
-      if (is_recent(checkpoint.get_write_time(), checkpoint.inspection.settle_time)) {
-        outcome.is_settling = true;
-      } else if (find_original(checkpoint) != nullptr) {
-        assessment = {.record = create_record(Kind::kPending, checkpoint)};
-      }
+ScanOutcome Watcher::commit_checkpoints() {
+  std::optional<FileDescriptor> lock;
+  if (exists(outbox_.get_directory())) lock.emplace(open_source_file(outbox_.get_directory()));
+  if (lock) check_system_call(flock(lock->get(), LOCK_EX), "lock the state file");
+  checkpoints_ = scan_checkpoints(settings_.directory, settings_.layout, settings_.is_recursive);
+  load_state();
+  const auto is_deleted = [&](const auto& entry) {
+    return std::ranges::count(checkpoints_, entry.first, &Checkpoint::name) == 0;
+  };
+  std::erase_if(reports_, is_deleted);
+  std::erase_if(checksums_, is_deleted);
+
+  // The newest is checked first, so a save that ends during these checks is not overtaken by a later one.
+  std::vector<Checkpoint*> candidates;
+  for (Checkpoint& checkpoint : std::views::reverse(checkpoints_)) {
+    try {
+      const auto record = std::ranges::find(records_, checkpoint.name, &WatchRecord::name);
+      if (record != records_.end() && matches_record(checkpoint, *record)) continue;
+      if (checkpoint.files) checkpoint.verdict = check_name(checkpoint);
+      if (checkpoint.verdict.kind == Verdict::kWhole) checkpoint.verdict = check_content(checkpoint);
+    } catch (const std::runtime_error& error) {
+      checkpoint.verdict = {Verdict::kUnproven, error.what()};
+      checkpoint.is_unreadable = true;
     }
-    const Readiness readiness = assessment.finding.readiness;
-    if (assessment.archived != nullptr) {
-      report_added_files(checkpoint, *assessment.archived);
-      if (const std::optional<Path> export_file = find_unpushed_export(checkpoint, *assessment.archived)) {
-        wait_messages_.push_back(
-            fmt::format("{} was pushed without the weights in {}; use `obt push` for them", checkpoint.name,
-                        export_file->string()));
-        outcome.has_left_out = true;
+    candidates.push_back(&checkpoint);
+  }
+
+  ScanOutcome outcome;
+  std::map<std::string, std::string> blockers;  // Names, by run.
+  for (Checkpoint* checkpoint : std::views::reverse(candidates)) {
+    try {
+      if (checkpoint->is_unreadable && checkpoint->step)
+        throw Error(ErrorCode::kIo, "{}", checkpoint->verdict.reason);
+      // This scan may have committed its original.
+      if (checkpoint->verdict.kind == Verdict::kWhole) checkpoint->verdict = check_name(*checkpoint);
+      const auto& [kind, reason] = checkpoint->verdict;
+      const MonotonicTime start_time = std::chrono::steady_clock::now();
+      if (kind == Verdict::kUnfinished && !is_overtaken(*checkpoint)) {
+        report_checkpoint(*checkpoint, "is not finished: " + reason, settings_.unfinished_report_delay);
+      } else if (kind != Verdict::kWhole) {
+        report_checkpoint(*checkpoint, fmt::format("is not pushed: {}. {}", reason, kRemedy),
+                          checkpoint->files ? 0s : settings_.unfinished_report_delay);
+        outcome.has_omitted = true;
+      } else if (blockers.contains(checkpoint->step->run)) {
+        report_checkpoint(*checkpoint, "is not pushed yet: it waits for " + blockers[checkpoint->step->run]);
+      } else if (commit_checkpoint(*checkpoint)) {
+        outcome.commit_time += std::chrono::steady_clock::now() - start_time;
+      } else {
+        report_checkpoint(*checkpoint, "is not pushed yet: the outbox is full");
+        blockers.try_emplace(checkpoint->step->run, checkpoint->name);
+        outcome.is_outbox_full = true;
       }
-    } else if (readiness != kReady) {
-      report_waiting(checkpoint, assessment, outcome);
-      const bool is_active = checkpoint.inspection.undeclared_reason.empty() &&
-                             !assessment.is_partly_deleted &&
-                             is_recent(checkpoint.get_write_time(), kFileSettleTime);
-      if (readiness == kSettling || is_active) active_name = checkpoint.name;
-      // A checkpoint that was just copied or renamed is old, and so are its successors.
-      const bool has_settled_content =
-          readiness == kSettling && !is_recent(checkpoint.get_write_time(), kFileSettleTime);
-      if (blocker.empty() && (readiness == kUnreadable || has_settled_content)) blocker = checkpoint.name;
-      if (readiness == kUnreadable && !outcome.error) outcome.error = ErrorCode::kIo;
-    } else if (const UnreadablePath* path = find_unreadable_predecessor(checkpoint)) {
-      wait_messages_.push_back(fmt::format("{} waits for {}", checkpoint.name, path->name));
-    } else if (!blocker.empty() ||
-               (!active_name.empty() && is_recent(checkpoint.inspection.save_time, kMaximumHoldTime))) {
-      wait_messages_.push_back(
-          fmt::format("{} waits for {}", checkpoint.name, blocker.empty() ? active_name : blocker));
-      outcome.is_settling = true;
-    } else if (const std::optional<Path> file = find_awaited_file(checkpoint)) {
-      wait_messages_.push_back(fmt::format("{} waits for a rewrite of {}, which followed the previous save",
-                                           checkpoint.name, file->string()));
-      blocker = checkpoint.name;
-    } else {
-      outcome.error = try_push(checkpoint, assessment);
-      if (outcome.error) blocker = checkpoint.name;
-      if (!outcome.error) delayed_save_times_.erase(checkpoint.identity);
+    } catch (const std::runtime_error& error) {
+      report_checkpoint(*checkpoint, fmt::format("is not pushed yet: {}", error.what()));
+      outcome.has_failed = true;
+      if (checkpoint->step && !is_behind_last_commit(*checkpoint))
+        blockers.try_emplace(checkpoint->step->run, checkpoint->name);
     }
   }
   return outcome;
 }
 
-bool Watcher::scan_checkpoints() {
-  const FileTime start_time = FileTime::clock::now();
-  result_ = scan_.scan_directory();
-  rename_tracker_.update_commit_times(result_, start_time);
-  state_.convert_old_keys(result_.checkpoints);
-  state_.convert_version_3_records(result_.checkpoints);
-  assessments_.clear();
-  for (const Checkpoint& checkpoint : result_.checkpoints)
-    assessments_.push_back(get_assessor().assess_checkpoint(checkpoint));
-  return std::ranges::any_of(state_.get_unpushed(), std::bind_front(&Watcher::has_vanished, this)) ||
-         std::ranges::any_of(assessments_, [](const Assessment& assessment) {
-           return assessment.archived == nullptr && assessment.finding.is_ready();
-         });
-}
-
-bool Watcher::has_vanished(const SaveRecord& record) const {
-  return std::ranges::none_of(result_.unreadable_paths,
-                              [&](const UnreadablePath& path) {
-                                return (record.name + "--").starts_with(escape_text(path.name) + "--");
-                              }) &&
-         std::ranges::none_of(result_.checkpoints, [&](const Checkpoint& checkpoint) {
-           if (record.kind == Kind::kWaiting) return record.has_location_of(checkpoint);
-           return record.version == checkpoint.version || record.identity == checkpoint.identity;
-         });
-}
-
-// A record of a whole checkpoint stays while its files change, as evidence of what it had.
-void Watcher::update_unpushed() {
-  constexpr std::string_view kCause = "it was removed or rewritten before the node confirmed it";
-  std::vector<SaveRecord> records;
-  std::set<std::string> identities;
-  for (std::size_t index = 0; index < result_.checkpoints.size(); ++index) {
-    const Checkpoint& checkpoint = result_.checkpoints[index];
-    const Assessment& assessment = assessments_[index];
-    if (!identities.insert(checkpoint.identity).second || assessment.archived != nullptr) continue;
-    const auto& old_records = state_.get_unpushed();
-    const auto old_record = std::ranges::find(old_records, checkpoint.identity, &SaveRecord::identity);
-    const bool has_old_record = old_record != old_records.end();
-    if (assessment.finding.is_ready()) {
-      if (has_old_record && old_record->kind == Kind::kPending &&
-          old_record->save_time < assessment.record.save_time &&
-          old_record->version != assessment.record.version)
-        report_skip(*old_record, kCause);
-      if (!has_old_record || *old_record != assessment.record)
-        state_.mark_stale(assessment.record, get_assessor().list_stale_files(checkpoint));
-      records.push_back(assessment.record);
-    } else if (has_old_record) {
-      records.push_back(*old_record);
-    } else if (checkpoint.inspection.undeclared_reason.empty()) {
-      records.push_back(assessment.record);
-    }
+void Watcher::load_state() {
+  // A launcher that clears the directory may delete the state file before the checkpoints.
+  if (!exists(settings_.state_path)) {
+    std::erase_if(records_, [&](const WatchRecord& record) {
+      const auto checkpoint = std::ranges::find(checkpoints_, record.name, &Checkpoint::name);
+      return checkpoint == checkpoints_.end() || !matches_record(*checkpoint, record);
+    });
+    return;
   }
-  for (const SaveRecord& record : state_.get_unpushed()) {
-    if (identities.contains(record.identity)) continue;
-    if (has_vanished(record)) {
-      report_skip(record,
-                  record.kind == Kind::kPending ? kCause : "it was removed before it could be pushed");
-    } else if (std::ranges::none_of(result_.checkpoints,
-                                    std::bind_front(&SaveRecord::has_location_of, &record)) &&
-               !result_.unreadable_paths.empty()) {
-      records.push_back(record);
-    }
-  }
-  std::erase_if(content_digests_, [&](const auto& entry) { return !identities.contains(entry.first); });
-  state_.set_unpushed(std::move(records));
-}
-
-// Any directory may be unreadable, so it holds others back only if its name is like that of a checkpoint.
-const UnreadablePath* Watcher::find_unreadable_predecessor(const Checkpoint& checkpoint) const {
-  constexpr std::array kPatterns = {"*[0-9]*", "*checkpoint*", "*ckpt*", "*best*",
-                                    "*last*",  "*latest*",     "*final*"};
-  const auto path = std::ranges::find_if(result_.unreadable_paths, [&](const UnreadablePath& candidate) {
-    const std::string name = escape_text(candidate.name);
-    const bool is_earlier = mask_numbers(candidate.name) == mask_numbers(checkpoint.name)
-                                ? strverscmp(candidate.name.c_str(), checkpoint.name.c_str()) < 0
-                                : candidate.write_time <= checkpoint.inspection.save_time &&
-                                      is_recent(checkpoint.inspection.save_time, kMaximumHoldTime);
-    const std::size_t separator_index = candidate.name.rfind("--");
-    return is_earlier &&
-           matches_any_pattern(
-               candidate.name.substr(separator_index == std::string::npos ? 0 : separator_index),
-               kPatterns) &&
-           std::ranges::none_of(state_.get_archived(), [&](const SaveRecord& record) {
-             return record.name == name ||
-                    (record.kind == Kind::kPushed && record.save_time > candidate.write_time &&
-                     candidate.write_time != FileTime::min());
-           });
+  records_.clear();
+  if (is_legacy_watch_state(settings_.state_path)) return convert_legacy_state();
+  read_text_lines(settings_.state_path, [&](std::string_view line, std::size_t line_number) {
+    if (line_number == 1 && line == kStateHeader) return;
+    const Json fields = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (!fields.is_array() || fields.size() != 4)
+      throw Error(ErrorCode::kMalformedData, "not a line of '{}'", kStateHeader);
+    records_.push_back({fields[0], fields[1], fields[2], fields[3]});
   });
-  return path == result_.unreadable_paths.end() ? nullptr : &*path;
 }
 
-// The wait avoids a second push. It ends well before the next save is due, and if that overwrites the
-// checkpoint anyway, it is not delayed too.
-std::optional<Path> Watcher::find_awaited_file(const Checkpoint& checkpoint) {
-  const FileTime save_time = checkpoint.inspection.save_time;
-  const SaveRecord* previous = get_assessor().find_previous_save(checkpoint);
-  if (!awaits_stale_files_ || previous == nullptr ||
-      !is_recent(save_time, std::min<Duration>(kMaximumHoldTime, (save_time - previous->save_time) / 2)))
-    return std::nullopt;
-  std::vector<Path> files = get_assessor().list_stale_files(checkpoint);
-  // A file that has followed only one save may never be rewritten.
-  std::erase_if(files, [&](const Path& file) { return !state_.was_stale_in_save(*previous, file); });
-  if (files.empty() ||
-      delayed_save_times_.try_emplace(checkpoint.identity, save_time).first->second != save_time)
-    return std::nullopt;
-  return files.front();
+void Watcher::convert_legacy_state() {
+  LegacyWatchInput input{settings_.state_path, settings_.submission.stream};
+  for (const Checkpoint& checkpoint : checkpoints_)
+    if (checkpoint.files)
+      input.checkpoints.push_back({checkpoint.name, checkpoint.path, checkpoint.files->entries});
+  input.find_pushed_sha256 = [&](const std::string& name) {
+    Json push = client_.get_json(
+        "/v1/status",
+        {{"stream", input.stream}, {"name", name}, {"direction", "push"}, {"limit", "1"}})["transfers"][0];
+    return push["state"] != "refused" && push["sha256"].is_string() ? push["sha256"].get<std::string>() : "";
+  };
+  for (const auto& [name, files] : read_legacy_watch_state(input))
+    records_.push_back({name, 0, 0, compute_stamps(files)});
+  save_state();
 }
 
-// Whether the job has finished a later save, so that this one is unlikely to end.
-bool Watcher::is_overtaken(const Checkpoint& checkpoint) const {
-  const bool is_declared = checkpoint.inspection.undeclared_reason.empty();
-  for (std::size_t index = 0; index < result_.checkpoints.size(); ++index) {
-    const Checkpoint& other = result_.checkpoints[index];
-    const bool is_later_step = mask_numbers(other.name) == mask_numbers(checkpoint.name) &&
-                               strverscmp(other.name.c_str(), checkpoint.name.c_str()) > 0;
-    if (other.run == checkpoint.run && other.inspection.save_time > checkpoint.inspection.save_time &&
-        assessments_[index].finding.is_ready() && (is_declared || is_later_step))
-      return true;
+void Watcher::save_state() const {
+  std::string text = fmt::format("{}\n", kStateHeader);
+  for (const WatchRecord& record : records_)
+    text +=
+        Json::array({record.name, record.size_bytes, record.crc64, record.stamps}).dump(-1, ' ', true) + '\n';
+  replace_file_durably(outbox_.get_file_system(), settings_.state_path, as_bytes(text));
+}
+
+// It may have lost files since, as in a rotation.
+bool Watcher::matches_record(const Checkpoint& checkpoint, const WatchRecord& record) {
+  return !checkpoint.files ||
+         std::ranges::includes(record.stamps, compute_stamps(checkpoint.files->entries)) ||
+         has_content_of(checkpoint, record);
+}
+
+bool Watcher::has_content_of(const Checkpoint& checkpoint, const WatchRecord& record) {
+  const std::set<std::uint64_t> stamps = compute_stamps(checkpoint.files->entries);
+  auto& [checksum_stamps, crc] = checksums_[checkpoint.name];
+  if (record.crc64 == 0) return false;
+  if (checksum_stamps != stamps) {
+    const Upload upload = open_upload(checkpoint.path);
+    if (upload.size_bytes != record.size_bytes) return false;
+    crc = compute_source_crc64(upload.source);
+    checksum_stamps = stamps;
+  }
+  return crc == record.crc64;
+}
+
+bool Watcher::is_behind_last_commit(const Checkpoint& checkpoint) const {
+  for (const WatchRecord& record : std::views::reverse(records_)) {
+    if (record.step && record.step->run == checkpoint.step->run)
+      return checkpoint.step->numbers < record.step->numbers;
   }
   return false;
 }
 
-void Watcher::report_waiting(const Checkpoint& checkpoint, const Assessment& assessment,
-                             ScanOutcome& outcome) {
-  const auto& [readiness, reason] = assessment.finding;
-  const bool has_successor =
-      (readiness == kUnfinished || readiness == kUndecided) && is_overtaken(checkpoint);
-  const bool is_stopped = has_successor && !is_recent(checkpoint.get_write_time(), kFileSettleTime);
-  outcome.is_settling = outcome.is_settling || readiness == kSettling || (has_successor && !is_stopped);
-  if (readiness == kUndecided) {
-    // Each change to a save that is archived and has a successor affects the exit status only once.
-    if (!is_stopped || !get_assessor().is_save_archived(checkpoint)) {
-      outcome.has_left_out = true;
-    } else if (state_.add_note("changed " + checkpoint.identity + checkpoint.version)) {
-      has_skipped_ = true;
-    }
+// An equal step is allowed, because one save may consist of model-5.pt and optimizer-5.pt.
+Verdict Watcher::check_name(const Checkpoint& checkpoint) {
+  if (!checkpoint.step) return {Verdict::kUnproven, "its name has no step, so it may be reused"};
+  if (std::ranges::count(records_, checkpoint.name, &WatchRecord::name) > 0)
+    return {Verdict::kUnproven, "its files have changed since this name was pushed"};
+  if (is_behind_last_commit(checkpoint))
+    return {Verdict::kUnproven, "a higher step is already pushed (give a new job its own stream)"};
+  for (const WatchRecord& record : records_) {
+    if (record.step && record.step->numbers == checkpoint.step->numbers && has_content_of(checkpoint, record))
+      return {Verdict::kUnproven, "it is a copy of " + record.name};
   }
-  if (assessment.is_partly_deleted) state_.add_note("deleted " + checkpoint.identity + checkpoint.version);
-  if ((is_stopped || assessment.is_partly_deleted) && !state_.is_skipped(assessment.record)) {
-    report_skip(assessment.record, reason);
-  } else {
-    const char* state = readiness == kUnreadable ? "is unreadable" : "is not finished";
-    wait_messages_.push_back(fmt::format("{} {}: {}", checkpoint.name,
-                                         readiness == kUndecided ? "may be unfinished" : state, reason));
-  }
+  return {};
 }
 
-void Watcher::report_added_files(const Checkpoint& checkpoint, const SaveRecord& record) {
-  if (record.kind == Kind::kCopy) return;
-  for (const auto& [file, metadata] : checkpoint.inspection.tree.files) {
-    if (metadata.write_time <= record.sidecar_time || is_scratch_file(file) || is_log_file(file)) continue;
-    if (state_.add_note(fmt::format("added {} {} {}", record.identity, record.version, file.string())))
-      print_message(checkpoint.name,
-                    fmt::format("was pushed before {} was written, and is not pushed again for that file",
-                                file.string()));
+Verdict Watcher::check_content(const Checkpoint& checkpoint) const {
+  Verdict verdict = settings_.layout.check_marker(*checkpoint.files);
+  if (verdict.kind == Verdict::kWhole) verdict = check_files(*checkpoint.files);
+  if (verdict.kind != Verdict::kWhole || !checkpoint.files->is_directory) return verdict;
+  // A rotation deletes files in any order, and a copy creates them in any order, so a marker can be there
+  // without them. Then it has only a part of the files that each other checkpoint of its series has.
+  const std::set<Path> paths = list_unindexed_files(*checkpoint.files);
+  for (const Checkpoint& other : checkpoints_) {
+    if (&other == &checkpoint || !other.files || !other.step || other.step->run != checkpoint.step->run ||
+        mask_numbers(other.name) != mask_numbers(checkpoint.name) ||
+        settings_.layout.check_marker(*other.files).kind != Verdict::kWhole)
+      continue;
+    const std::set<Path> other_paths = list_unindexed_files(*other.files);
+    if (other_paths == paths || !std::ranges::includes(other_paths, paths)) return {};
+    const Path missing_path = *std::ranges::mismatch(other_paths, paths).in1;
+    verdict = {Verdict::kUnproven,
+               fmt::format("it lacks {}, which {} has", missing_path.string(), other.name)};
   }
+  return verdict;
 }
 
-void Watcher::report_skip(const SaveRecord& record, std::string_view cause) {
-  if (state_.is_skipped(record)) return;
-  fmt::print(stderr, "obt: skipped {}: {}\n", record.name, escape_text(cause));
-  has_skipped_ = true;
-  state_.mark_skipped(record, cause);
+bool Watcher::is_overtaken(const Checkpoint& checkpoint) const {
+  return is_behind_last_commit(checkpoint) || std::ranges::any_of(checkpoints_, [&](const Checkpoint& other) {
+           return other.step && other.step->run == checkpoint.step->run &&
+                  other.step->numbers > checkpoint.step->numbers;
+         });
 }
 
-std::optional<ErrorCode> Watcher::try_push(const Checkpoint& checkpoint, const Assessment& assessment) {
-  try {
-    return push_checkpoint(checkpoint, assessment) ? std::nullopt
-                                                   : std::optional(ErrorCode::kStorageExhausted);
-  } catch (const std::runtime_error& exception) {
-    fmt::print(stderr, "obt: {}: {}\n", checkpoint.get_path().string(), exception.what());
-    const auto* error = dynamic_cast<const Error*>(&exception);
-    return error == nullptr ? ErrorCode::kIo : error->get_code();
-  }
-}
-
-// Returns false if the node refuses it.
-bool Watcher::push_checkpoint(const Checkpoint& checkpoint, const Assessment& assessment) {
-  const Json pushes =
-      session_.client
-          .get_json("/v1/status", {{"stream", options_.stream}, {"direction", "push"}, {"limit", "1"}})
-          .at("transfers");
-  const Json last_push = pushes.empty() ? Json() : pushes.front();
-  const SaveRecord* original = find_original(checkpoint);
-  if (original != nullptr && try_record_copy(checkpoint, *original)) return true;
-  SaveRecord record = assessment.record;
-  record.content = get_content_digest(checkpoint);
-  // The job may have begun other files while the state files were read.
-  Checkpoint current = checkpoint;
-  current.inspection = scan_.inspect_path(checkpoint.get_path());
-  const std::vector<Path> unfinished_files = list_unfinished_sidecars(current.inspection);
-  record.sidecars = current.inspection.tree.compute_sidecar_digests(record.save_time);
-  record.sidecar_time = create_record(Kind::kPushed, current).sidecar_time;
-  // The upload fails if a state file changes after this listing, so the check for earlier changes follows it.
-  Upload upload = open_upload(checkpoint.get_path(), checkpoint.inspection.member_names,
-                              list_volatile_files(current.inspection));
-  if (const Inspection inspection = scan_.inspect_path(checkpoint.get_path());
-      !has_same_files(checkpoint.inspection, current.inspection) ||
-      !has_same_files(current.inspection, inspection) ||
-      check_file_contents(inspection).readiness == kSettling)
-    throw Error(ErrorCode::kUnavailable, "it changed after the scan");
-  if (is_repeated_last_checkpoint(checkpoint, upload.size_bytes, last_push)) {
-    print_message(checkpoint.name,
-                  fmt::format("equals {}, which is already pushed", last_push["name"].get<std::string>()));
-    record.kind = Kind::kCopy;
-    state_.add_archived(record);
-    return true;
-  }
-  upload.name = checkpoint.name;
-  Submission submission = options_.create_submission();
-  submission.idempotency_key = compute_idempotency_key(checkpoint, record);
-  const std::optional<std::string> newer_name = find_newer_push(checkpoint, last_push);
-  const std::optional<std::uint64_t> expected_bytes = get_assessor().find_larger_expected_size(checkpoint);
-  record.kind = newer_name || expected_bytes || original != nullptr ? Kind::kLate : Kind::kPushed;
-  if (original != nullptr) record.layout = kUnknownDigest;
-  if (record.kind == Kind::kLate) submission.stream = format_late_stream(options_.stream);
-  for (const Path& file : unfinished_files) state_.mark_unfinished(record, file);
-  const std::vector<Path> stale_files = get_assessor().list_stale_files(current);
-  state_.mark_stale(record, stale_files);
-  Json transfer;
-  try {
-    transfer = push_upload(session_.client, upload, submission);
-  } catch (const Error& error) {
-    // The key covers the state files, so the node has this checkpoint, with other sidecars or in the other
-    // stream.
-    if (error.get_code() != ErrorCode::kAlreadyExists) throw;
-    print_message(checkpoint.name, fmt::format("is already pushed: {}", error.what()));
-    state_.add_archived(record);
-    return true;
-  }
-  session_.print_result(
-      transfer, format_table({{transfer["id"], transfer["name"], transfer["state"], transfer["reason"]}}));
-  if (transfer["state"] == "refused") return false;
-  if (original != nullptr) {
-    print_message(checkpoint.name,
-                  fmt::format("equals {}, so it went to the stream {} and does not become `latest`",
-                              original->name, submission.stream));
-  } else if (newer_name) {
-    print_message(checkpoint.name,
-                  fmt::format("is older than {}, so it went to the stream {} and does not become `latest`",
-                              *newer_name, submission.stream));
-    has_skipped_ = true;
-  } else if (expected_bytes) {
-    print_message(checkpoint.name,
-                  fmt::format("may be truncated: it has {} bytes, and each of the two before it had {}, so "
-                              "it went to the stream {} and does not become `latest`",
-                              record.size_bytes, *expected_bytes, submission.stream));
-    has_skipped_ = true;
-  }
-  for (const Path& file : unfinished_files) {
-    print_message(
-        checkpoint.name,
-        fmt::format(
-            "is pushed although {} is still being written; it is pushed again once that file is finished",
-            file.string()));
-  }
-  // A slow save to a new, numbered directory also has old files.
-  if (!stale_files.empty() &&
-      (!has_numbered_name(checkpoint.get_path()) || get_assessor().find_previous_save(checkpoint) != nullptr))
-    print_message(
-        checkpoint.name,
-        fmt::format("is pushed with {}, which may be from an earlier save; it is pushed again if the job "
-                    "rewrites that soon",
-                    stale_files.front().string()));
-  for (const auto& [file, metadata] : current.inspection.tree.files) {
-    if (is_database_file(file) &&
-        metadata.write_time > std::max(record.write_time, checkpoint.inspection.commit_time))
-      print_message(checkpoint.name,
-                    fmt::format("is pushed with {}, which was written after {} and may hold a later state",
-                                file.string(), checkpoint.inspection.marker_name));
-  }
-  if (!assessment.finding.reason.empty())
-    print_message(checkpoint.name, fmt::format("is pushed although {}; it is pushed again if it changes",
-                                               assessment.finding.reason));
-  if (const auto& names = checkpoint.inspection.omitted_names; !names.empty())
-    print_message(checkpoint.name,
-                  fmt::format("is pushed without {}, which nothing shows to be part of the model",
-                              fmt::join(names, ", ")));
-  state_.add_archived(record);
+bool Watcher::commit_checkpoint(const Checkpoint& checkpoint) {
+  const std::set<std::uint64_t> stamps = compute_stamps(checkpoint.files->entries);
+  // If the state file misses this commit, the node recognizes the key of the next.
+  const std::string identity =
+      fmt::format("{}/{}/{}", settings_.submission.stream, checkpoint.name, fmt::join(stamps, "/"));
+  CommitRequest request{.source_path = checkpoint.path,
+                        .name = checkpoint.name,
+                        .capture_mode = CaptureMode::kLink,
+                        .limit_bytes = settings_.limit_bytes,
+                        .idempotency_key = "watch-" + format_hex(compute_sha256(as_bytes(identity)))};
+  request.handle_capture = [&](const OutboxEntry&) {
+    if (compute_stamps(CheckpointFiles(checkpoint.path).entries) != stamps)
+      throw_source_changed(checkpoint.path);
+  };
+  outbox_.create_if_missing();
+  std::optional<OutboxEntry> entry = try_commit(outbox_, request);
+  if (!entry) request.keep_latest = settings_.submission.keep_latest;  // Only a full outbox supersedes.
+  if (request.keep_latest > 0) entry = try_commit(outbox_, request);
+  if (!entry) return false;
+  for (WatchRecord& record : records_)
+    if (std::ranges::count(checkpoints_, record.name, &Checkpoint::name) == 0) record.stamps.clear();
+  records_.push_back({checkpoint.name, entry->record.size_bytes, entry->record.crc64, stamps});
+  save_state();
+  outbox_.supersede_entries(request.keep_latest);
   return true;
 }
 
-// A copy has new times in any order, so it can look unfinished.
-bool Watcher::may_be_copy(const Checkpoint& checkpoint, const Assessment& assessment) const {
-  const Readiness readiness = assessment.finding.readiness;
-  const auto& records = state_.get_archived();
-  return (readiness == kUndecided || readiness == kUnfinished) && !assessment.is_partly_deleted &&
-         checkpoint.inspection.undeclared_reason.empty() && !checkpoint.inspection.tree.is_single_file() &&
-         std::ranges::count(records, checkpoint.identity, &SaveRecord::identity) == 0 &&
-         std::ranges::count(records, create_record(Kind::kCopy, checkpoint).state_file_count,
-                            &SaveRecord::state_file_count) > 0;
-}
-
-const SaveRecord* Watcher::find_original(const Checkpoint& checkpoint) {
-  try {
-    return get_assessor().find_original(checkpoint, get_content_digest(checkpoint));
-  } catch (const Error&) {
-    return nullptr;  // A push reports the cause.
-  }
-}
-
-// A copy with a new name and new times is pushed, because the archive may have deleted the original.
-bool Watcher::try_record_copy(const Checkpoint& checkpoint, const SaveRecord& original) {
-  if (original.version != checkpoint.version && !original.has_location_of(checkpoint)) return false;
-  // Only sidecars were rewritten. The record of a copy would hide that of the checkpoint's own push.
-  if (const SaveRecord* own_record = get_assessor().find_last_record(checkpoint);
-      own_record != nullptr && own_record->identity == checkpoint.identity &&
-      own_record->version == checkpoint.version) {
-    state_.mark_unchanged(*own_record, checkpoint.inspection.tree,
-                          get_assessor().list_completed_sidecars(checkpoint, *own_record));
-    return true;
-  }
-  const std::string stream =
-      original.kind == Kind::kLate ? format_late_stream(options_.stream) : options_.stream;
-  const Json pushes =
-      session_.client
-          .get_json("/v1/status",
-                    {{"stream", stream}, {"name", original.name}, {"direction", "push"}, {"limit", "1"}})
-          .at("transfers");
-  if (!pushes.empty() && !is_live_push(pushes.front()) && !original.has_location_of(checkpoint)) return false;
-  print_message(checkpoint.name,
-                fmt::format("equals {}, which is already pushed; this node cannot tell whether the archive "
-                            "has deleted that since, in which case use `obt push`",
-                            original.name));
-  SaveRecord record = create_record(Kind::kCopy, checkpoint);
-  record.content = get_content_digest(checkpoint);
-  record.layout = kUnknownDigest;
-  state_.add_archived(record);
-  return true;
-}
-
-const std::string& Watcher::get_content_digest(const Checkpoint& checkpoint) {
-  ContentDigest& entry = content_digests_[checkpoint.identity];
-  if (entry.version != checkpoint.version)
-    entry = {checkpoint.version, checkpoint.inspection.tree.compute_content_digest()};
-  return entry.digest;
-}
-
-std::optional<std::string> Watcher::find_newer_push(const Checkpoint& checkpoint,
-                                                    const Json& last_push) const {
-  if (const SaveRecord* record = get_assessor().find_newer_push(checkpoint)) return record->name;
-  if (last_push.is_null() || last_push["state"] == "refused") return std::nullopt;
-  // The state file may have been lost. Then the node's last push is a later checkpoint that has no record.
-  const FileTime submit_time = FileTime::clock::from_sys(last_push["submit_time"].get<WallTime>());
-  for (const Checkpoint& other : result_.checkpoints) {
-    if (last_push["name"] == other.name && other.inspection.save_time > checkpoint.inspection.save_time &&
-        other.inspection.save_time < submit_time && get_assessor().find_last_record(other) == nullptr)
-      return other.name;
-  }
-  return std::nullopt;
-}
-
-std::string Watcher::compute_idempotency_key(const Checkpoint& checkpoint, const SaveRecord& record) const {
-  if (const std::optional<std::string> key = state_.find_old_pending_key(checkpoint)) return *key;
-  const Inspection& inspection = checkpoint.inspection;
-  const FileTime marker_time = inspection.is_user_marker ? *inspection.marker_write_time : FileTime();
-  std::string text = fmt::format("{}/{}/{}/{}/{}", options_.stream, checkpoint.name, record.version,
-                                 record.content, marker_time.time_since_epoch().count());
-  // The same save is pushed again once an unfinished sidecar is whole.
-  if (const SaveRecord* earlier = get_assessor().find_last_record(checkpoint);
-      earlier != nullptr && earlier->identity == record.identity && earlier->version == record.version &&
-      earlier->save_time == record.save_time)
-    text += fmt::format("/{}", earlier->sidecar_time.time_since_epoch().count());
-  return "watch-" + compute_digest(text);
+void Watcher::report_checkpoint(const Checkpoint& checkpoint, const std::string& text, Duration delay) {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  Report& report = reports_[checkpoint.name];
+  if (report.text != text) report = {text, now};
+  if (now - report.first_time >= delay && !std::exchange(report.is_printed, true))
+    fmt::print(stderr, "obt: {}\n", escape_text(checkpoint.name + " " + text));
 }
 
 }  // namespace obt

@@ -1,74 +1,75 @@
-// Pushes the whole checkpoints of a directory in order, and accounts for every other one.
+// Commits the checkpoints that a job's files prove whole and new, and names all others.
 #pragma once
 
+#include <set>
+
+#include "programs/cli/outbox/commit.h"
 #include "programs/cli/submission_options.h"
-#include "programs/cli/watch/assessment.h"
-#include "programs/cli/watch/commit_inference.h"
-#include "programs/cli/watch/idle_report.h"
+#include "programs/cli/watch/checkpoint_scan.h"
 
 namespace obt {
 
+// One line of the state file.
+struct WatchRecord {
+  std::string name;
+  std::uint64_t size_bytes = 0;  // Of the upload.
+  std::uint64_t crc64 = 0;       // 0 if an earlier release pushed it.
+  // One hash of path, size and mtime for each file. They only spare reading the files again for crc64.
+  std::set<std::uint64_t> stamps;
+  std::optional<Step> step = parse_step(name);
+};
+
+struct WatcherSettings {
+  Path directory;
+  Layout layout;
+  bool is_recursive = false;
+  Path state_path;
+  SubmissionOptions submission;
+  std::optional<std::uint64_t> limit_bytes;
+  Duration unfinished_report_delay{};  // Every save is unfinished for a while.
+};
+
 struct ScanOutcome {
-  std::optional<ErrorCode> error;  // What stopped the pushes. A refusal is kStorageExhausted.
-  bool is_settling = false;        // A checkpoint may be ready within kFileSettleTime.
-  bool has_left_out = false;       // A checkpoint that may be whole is not pushed.
-  Duration scan_time{};
+  bool has_omitted = false;  // Something may be a finished checkpoint, and is not committed.
+  bool has_failed = false;
+  bool is_outbox_full = false;
+  Duration commit_time{};  // Spent on successful commits.
 };
 
 class Watcher {
  public:
-  Watcher(ClientSession& session, const SubmissionOptions& options, const CheckpointScan& scan,
-          WatchState state, Duration report_delay, bool awaits_stale_files)
-      : session_(session),
-        options_(options),
-        scan_(scan),
-        state_(std::move(state)),
-        idle_report_(scan, report_delay),
-        awaits_stale_files_(awaits_stale_files) {}
+  Watcher(const ClientSession& session, const WatcherSettings& settings, CheckpointOutbox& outbox)
+      : client_(session.cluster, session.node), settings_(settings), outbox_(outbox) {}
 
-  ScanOutcome push_ready_checkpoints();  // Throws if the directory or the state file is unusable.
-  void print_wait_reasons() { idle_report_.print_new_conditions(result_, wait_messages_); }
-  bool has_skipped() const { return has_skipped_; }
-  bool has_unmatched_model() const { return result_.has_unmatched_model; }
-  bool has_found_other_framework() const { return idle_report_.has_found_other_framework(); }
+  ScanOutcome commit_checkpoints();  // Several processes may share the state file.
 
  private:
-  bool scan_checkpoints();  // Returns whether one is ready or has vanished.
-  bool has_vanished(const SaveRecord& record) const;
-  void update_unpushed();
-  const UnreadablePath* find_unreadable_predecessor(const Checkpoint& checkpoint) const;
-  std::optional<Path> find_awaited_file(const Checkpoint& checkpoint);
-  bool is_overtaken(const Checkpoint& checkpoint) const;
-  void report_waiting(const Checkpoint& checkpoint, const Assessment& assessment, ScanOutcome& outcome);
-  void report_added_files(const Checkpoint& checkpoint, const SaveRecord& record);
-  void report_skip(const SaveRecord& record, std::string_view cause);
-  std::optional<ErrorCode> try_push(const Checkpoint& checkpoint, const Assessment& assessment);
-  bool push_checkpoint(const Checkpoint& checkpoint, const Assessment& assessment);
-  const SaveRecord* find_original(const Checkpoint& checkpoint);  // Valid until the state changes.
-  bool may_be_copy(const Checkpoint& checkpoint, const Assessment& assessment) const;
-  bool try_record_copy(const Checkpoint& checkpoint, const SaveRecord& original);
-  const std::string& get_content_digest(const Checkpoint& checkpoint);
-  std::optional<std::string> find_newer_push(const Checkpoint& checkpoint, const Json& last_push) const;
-  std::string compute_idempotency_key(const Checkpoint& checkpoint, const SaveRecord& record) const;
-  Assessor get_assessor() const { return {state_, result_.checkpoints}; }
-
-  ClientSession& session_;
-  const SubmissionOptions& options_;
-  const CheckpointScan& scan_;
-  WatchState state_;
-  IdleReport idle_report_;
-  const bool awaits_stale_files_;
-  std::map<std::string, FileTime> delayed_save_times_;  // The first since the last push, by identity.
-  RenameTracker rename_tracker_;
-  ScanResult result_;                    // Of the last scan.
-  std::vector<Assessment> assessments_;  // Of its checkpoints, before any of them was pushed.
-  std::vector<std::string> wait_messages_;
-  struct ContentDigest {
-    std::string version;
-    std::string digest;
+  struct Report {
+    std::string text;
+    MonotonicTime first_time;
+    bool is_printed = false;
   };
-  std::map<std::string, ContentDigest> content_digests_;  // Of unpushed checkpoints, by identity.
-  bool has_skipped_ = false;
+
+  void load_state();
+  void convert_legacy_state();
+  void save_state() const;
+  bool matches_record(const Checkpoint& checkpoint, const WatchRecord& record);
+  bool has_content_of(const Checkpoint& checkpoint, const WatchRecord& record);
+  bool is_behind_last_commit(const Checkpoint& checkpoint) const;  // Requires a step, as is_overtaken() does.
+  Verdict check_name(const Checkpoint& checkpoint);
+  Verdict check_content(const Checkpoint& checkpoint) const;
+  bool is_overtaken(const Checkpoint& checkpoint) const;
+  bool commit_checkpoint(const Checkpoint& checkpoint);  // Returns false if the outbox is full.
+  void report_checkpoint(const Checkpoint& checkpoint, const std::string& text, Duration delay = {});
+
+  ApiClient client_;
+  const WatcherSettings& settings_;
+  CheckpointOutbox& outbox_;
+  std::vector<Checkpoint> checkpoints_;
+  std::vector<WatchRecord> records_;
+  std::map<std::string, Report> reports_;  // By name.
+  std::map<std::string, std::pair<std::set<std::uint64_t>, std::uint64_t>>
+      checksums_;  // With stamps, by name.
 };
 
 }  // namespace obt
