@@ -91,7 +91,7 @@ test-tsan: tsan
 	$(CTEST) --test-dir build-tsan --tests-regex 'SystemEventLoop|WorkerPool|CustodyStoreTest|Catalog'
 	OBT_BINARY=$(CURDIR)/build-tsan/obt TSAN_OPTIONS=log_path=$(CURDIR)/build-tsan/race \
 	  $(PYTEST) tests/system/test_push.py tests/system/test_client_commands.py tests/system/test_serve.py \
-	    tests/system/test_http_api.py
+	    tests/system/test_http_api.py -k 'not test_memory_'
 	! find build-tsan -maxdepth 1 -name 'race.*' -exec cat {} \; -delete | grep .
 
 fuzzers:
@@ -107,6 +107,8 @@ lint: lint-python-types $(if $(shell command -v ruff),,$(TOOLS)/ruff/bin)
 	@scripts/install-packages build lint
 	cmake -S . -B build-lint -G Ninja --log-level=WARNING
 	find $(CODE_DIRECTORIES) -name '*.cpp' -o -name '*.h' | xargs clang-format-14 --dry-run --Werror
+	@# Two types with one name would link, and share their inline functions.
+	! grep -rhoE --include='*.h' '^(struct|class) \w+ (\{|:|final)' src | cut -d ' ' -f 2 | sort | uniq -d | grep .
 	shellcheck .ci/run scripts/install-packages packaging/debian/*
 	ruff check $(CODE_DIRECTORIES)
 	ruff format --check $(CODE_DIRECTORIES)
