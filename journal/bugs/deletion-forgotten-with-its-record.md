@@ -13,3 +13,5 @@ copy.
 **Cost.** One more read of the deletion log in each epoch, and one lookup for each unlogged deletion.
 
 **Tests.** The history `damaged_deletion_record`; `RestatedDeletionTest.DeletionFreesAStoreThatIsTooFullForTheRestatement`.
+
+**Later.** Gateways no longer restate or revoke deletions, and the tests of that mechanism went with it: see [final-deletions.md](../final-deletions.md).

@@ -11,4 +11,5 @@ loses its disk. After `obt archive accept` the gateway lists `file_missing`, and
 **Why it is not fixed.** Suppose that the damaged record had deleted another absent file, and the store had lost this one. Every node would see the same, and the
 node's copy would have to be published. So `obt` keeps the data. Repeat `obt rm` or `obt prune`.
 
-**Test.** `OpenHistoryTest.KnownIssueDeletedFileReturnsAfterTheLossOfItsRecordAndGateway` is expected to fail. The checker has no exemption for it.
+**Test.** `OpenHistoryTest.LossOfADeletionRecordAndItsGatewayKeepsPromises`. It was an expected failure until the log became the only source of deletions, and the checker
+excused this case: see [final-deletions.md](../final-deletions.md).

@@ -32,3 +32,5 @@ A gateway that reads a restated deletion while it runs 0.3.0 treats it as final.
 revokes that deletion's restatement too. The file is then `failed` until it is abandoned.
 
 **Tests.** `test_deleted_file_of_the_backup_can_be_copied_back_after_accept`, `test_incomplete_copy_of_a_deleted_file_is_neither_listed_nor_pruned`, the three tests that follow it, and `RestatedDeletionTest`.
+
+**Later.** Gateways no longer restate or revoke deletions, and the tests of that mechanism went with it: see [final-deletions.md](../final-deletions.md).

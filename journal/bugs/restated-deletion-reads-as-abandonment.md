@@ -12,3 +12,5 @@ with `is_deleted`.
 **Cost.** One more field in deletion records. Release 0.3.0 ignores it.
 
 **Test.** `test_deletion_after_the_backup_is_no_abandonment`.
+
+**Later.** Gateways no longer restate or revoke deletions, and the tests of that mechanism went with it: see [final-deletions.md](../final-deletions.md).

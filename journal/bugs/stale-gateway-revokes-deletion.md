@@ -13,3 +13,5 @@ earlier one, which the log still had.
 **Cost.** None.
 
 **Test.** `RestatedDeletionTest.GatewayThatMissedALostDeletionDoesNotRevokeItsRestatement`.
+
+**Later.** Gateways no longer restate or revoke deletions, and the tests of that mechanism went with it: see [final-deletions.md](../final-deletions.md).

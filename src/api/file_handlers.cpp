@@ -270,8 +270,9 @@ HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& fi
                 "remove it from the store first",
                 file.path);
   }
-  if (!file.is_deleted || has_reappeared ||
-      call.node.get_catalog().read_deletion_state(file.id) == DeletionState::kRestated) {
+  // A repeated deletion of a push removes what the first left: a reappeared file, or the backups' copies of a
+  // vanished one.
+  if (!file.is_deleted || has_reappeared || (file.direction == Direction::kPush && !file.is_missing)) {
     call.get_published_files().delete_files({&file, 1});
     record_inbox_deletions(call, {&file, 1});
   }
@@ -307,7 +308,8 @@ HttpResponse prune_files(const ApiCall& call) {
     call.node.get_catalog().check_rebuild_count(rebuild_count);
     if (!is_dry_run) {
       deletion_error.run_step([&] {
-        published_files.delete_unpulled_files(files);
+        published_files.delete_unpulled_files(
+            files, selects_vanished ? DeletionKind::kVanished : DeletionKind::kRemoval);
         record_inbox_deletions(call, files);
       });
     }

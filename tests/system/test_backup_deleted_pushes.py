@@ -2,7 +2,7 @@
 
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
-from archive_cluster import copy_path
+from archive_cluster import copy_path, remove_path
 from backup_support import (
     copy_archive,
     flip_bit,
@@ -48,7 +48,7 @@ def test_deletion_of_the_last_push_at_a_shared_path_reaches_the_backup(cluster, 
     assert list_names(backup) == ["a"]
 
 
-def test_restore_gives_a_returned_file_whose_revocation_the_backup_lacks(cluster, tmp_path):
+def test_restore_gives_a_file_that_returned_after_the_loss_of_its_deletion(cluster, tmp_path):
     transfer = cluster.publish_file("a")
     path, saved_path = cluster.store / "objects/sat-01/s/00000001", tmp_path / "saved-file"
     copy_path(path, saved_path)
@@ -57,13 +57,46 @@ def test_restore_gives_a_returned_file_whose_revocation_the_backup_lacks(cluster
     cluster.accept_rollback()
     cluster.publish_file("old", stream="other")
     backup = tmp_path / "later-backup"
-    copy_archive(cluster, backup)
+    copy_archive(cluster, backup, expected_status=1)  # "a" is missing.
     cluster.publish_file("new", stream="other")
     cluster.run_command("archive-1", "prune", "sat-01/other", "--keep", 1)
     saved_path.rename(path)
     wait_until(lambda: 1 in cluster.list_files("--stream", "s"))
-    # Without the successor of "old", the backup's deletion log ends before that prune and the revocation.
+    # Without the successor of "old", the backup's deletion log ends before that prune.
     flip_bit(cluster.store / "objects/sat-01/other/00000002/new")
     copy_archive(cluster, backup, expected_status=1)
     copy_archive(cluster, tmp_path / "restored", "--from", backup, expected_status=1)
     assert list_names(tmp_path / "restored") == ["a", "old"]
+
+
+def test_backup_keeps_vanished_files_until_rm_selects_them(cluster, tmp_path):
+    transfers = [cluster.publish_file(name) for name in "ab"]
+    backup = tmp_path / "backup"
+    copy_archive(cluster, backup)
+    remove_path(cluster.store / "objects/sat-01/s")
+    assert cluster.run_json("archive-1", "prune", "--vanished")["file_count"] == 2
+    cluster.publish_file("c")
+    cluster.run_command("archive-1", "prune", "--keep", 1)
+    copy_archive(cluster, backup)
+    assert list_names(backup) == ["a", "b", "c"]
+    copy_archive(cluster, tmp_path / "new-backup")
+    assert list_names(tmp_path / "new-backup") == ["c"]
+
+    cluster.run_command("archive-1", "rm", transfers[0]["id"])
+    copy_archive(cluster, backup)
+    assert list_names(backup) == ["b", "c"]
+    restore_on_empty_gateway(cluster, backup)
+    assert (list_names(cluster.store), cluster.list_files()) == (["b", "c"], {3: "c"})
+
+
+def test_backup_keeps_a_deleted_file_while_it_is_back_in_the_store(cluster, tmp_path):
+    transfer = cluster.publish_file("a")
+    backup, key = tmp_path / "backup", "objects/sat-01/s/00000001/a"
+    copy_archive(cluster, backup)
+    cluster.run_command("archive-1", "rm", transfer["id"])
+    copy_path(backup / key, cluster.store / key)
+    copy_archive(cluster, backup)
+    assert list_names(backup) == ["a"]
+    cluster.run_command("archive-1", "rm", transfer["id"])
+    copy_archive(cluster, backup)
+    assert list_names(backup) == []

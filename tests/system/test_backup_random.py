@@ -6,7 +6,7 @@ import time
 
 import pytest
 from archive_cluster import ArchiveCluster, remove_path
-from backup_support import flip_bit
+from backup_support import flip_bit, read_files
 from lab_support import start_obt
 
 NODE = "sat-Björk 2"
@@ -25,6 +25,7 @@ class History:
         self.contents = {}
         self.versions = set()  # Each selector and content that has ever existed.
         self.damaged_selectors = set()
+        self.undeleted_files = {}  # The bytes of each push that no `rm` or retention rule has selected.
 
     def write_source(self):
         path = self.cluster.directory / self.random.choice(NAMES)
@@ -37,7 +38,8 @@ class History:
     def push_file(self, stream=None):
         path, stream = self.write_source(), stream or self.random.choice(STREAMS)
         transfer = self.cluster.run_json(NODE, "push", path, "--stream", stream, "--wait")
-        self.contents[f"{NODE}/{stream}/{transfer['sequence']}"] = path.read_bytes()
+        selector = f"{NODE}/{stream}/{transfer['sequence']}"
+        self.contents[selector] = self.undeleted_files[selector] = path.read_bytes()
 
     def put_shard(self):
         path = self.write_source()
@@ -47,7 +49,10 @@ class History:
     def prune_stream(self):
         stream = self.random.choice(STREAMS)
         self.push_file(stream)
-        self.cluster.run_command("archive-1", "prune", f"{NODE}/{stream}", "--keep", 1)
+        for file in self.cluster.run_json("archive-1", "prune", f"{NODE}/{stream}", "--keep", 1)["files"]:
+            selector = f"{NODE}/{stream}/{file['sequence']}"
+            assert selector in self.list_stream(stream)[:-1]
+            del self.undeleted_files[selector]
         for selector in self.list_stream(stream)[:-1]:
             del self.contents[selector]
 
@@ -64,7 +69,7 @@ class History:
             )()
             self.versions |= self.contents.items()
 
-    def damage_file(self):
+    def damage_file(self, stores, faults):
         """Call it when both sides are complete, so that one of them keeps an intact copy."""
         selectors = [
             selector
@@ -76,9 +81,19 @@ class History:
         selector = self.random.choice(selectors)
         self.damaged_selectors.add(selector)
         stream, sequence = selector.rsplit("/", 1)
-        store = self.random.choice([self.cluster.store, self.backup])
+        store = self.random.choice(stores)
         (path,) = (store / "objects" / stream / sequence.zfill(8)).iterdir()
-        self.random.choice([flip_bit, remove_path])(path)
+        self.random.choice(faults)(path)
+
+    def record_vanished_files(self):
+        for file in self.cluster.run_json("archive-1", "prune", "--vanished")["files"]:
+            self.contents.pop(f"{NODE}/{file['stream']}/{file['sequence']}", None)
+
+    def list_destroyed_files(self):
+        stored_contents = {*read_files(self.cluster.store).values(), *read_files(self.backup).values()}
+        return [
+            selector for selector, content in self.undeleted_files.items() if content not in stored_contents
+        ]
 
     def start_copy(self):
         return start_obt(
@@ -145,6 +160,10 @@ def test_each_successful_backup_restores(tmp_path, seed):
             for stream in streams:
                 assert any(selector.startswith(f"{NODE}/{stream}/") for selector in restored)
             assert history.start_copy().wait() == 0
-            history.damage_file()
+            assert history.list_destroyed_files() == []
+            history.damage_file([cluster.store, history.backup], [flip_bit, remove_path])
+            if round_index % 2:
+                history.damage_file([cluster.store], [remove_path])
+                history.record_vanished_files()
     finally:
         cluster.kill_nodes(*cluster.processes)

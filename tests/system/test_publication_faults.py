@@ -380,7 +380,7 @@ def test_denied_removal_concerns_only_its_file(cluster):
         cluster.wipe_node("archive-1")
         cluster.start_nodes("archive-1")
         assert cluster.list_files() == {1: "b", 2: "c"}
-        cluster.run_command("archive-1", "prune", "--keep", 1, expected_status=1)
+        cluster.run_command("archive-1", "prune", "--keep", 1)
         assert not (cluster.store / "objects/sat-01/s/00000001/b").exists()
         assert len(list(cluster.store.glob("deletions/*"))) == 2
         wait_until(lambda: "store_request_failed" in cluster.list_problem_kinds())

@@ -1,6 +1,5 @@
 """After a store has lost records, publication stops until an operator accepts the loss."""
 
-import contextlib
 import shutil
 import threading
 import time
@@ -8,7 +7,7 @@ import time
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
 from archive_cluster import copy_path, remove_path
-from backup_support import copy_archive, list_names, publish_files_at_one_path
+from backup_support import copy_archive, list_names, publish_files_at_one_path, restore_on_empty_gateway
 from command_support import list_transfers
 from lab_support import wait_until
 from s3_support import FaultyProxy
@@ -158,7 +157,9 @@ def finish_recovery(cluster):
 
 
 @pytest.mark.parametrize("is_missing_in_backup", [False, True])
-def test_deletion_after_the_backup_is_no_abandonment(cluster, is_missing_in_backup):
+def test_file_whose_deletion_record_is_lost_is_missing_until_it_is_deleted_again(
+    cluster, is_missing_in_backup
+):
     if is_missing_in_backup:
         transfer, return_file = lose_file(cluster)
         remove_path(cluster.directory / "lost-store")
@@ -172,28 +173,28 @@ def test_deletion_after_the_backup_is_no_abandonment(cluster, is_missing_in_back
         transfer = cluster.publish_file("b")
     lose_deletion_record(cluster, transfer)
     finish_recovery(cluster)
-    assert cluster.get_status(transfer)["state"] == "visible"
+    wait_for_state(cluster, transfer, "failed")
     cluster.wipe_node("archive-1")
     cluster.start_nodes("archive-1")
-    for node in ("archive-1", "sat-01"):
-        wait_until(lambda node=node: cluster.get_status(transfer, node).get("is_deleted"))
-    wait_for_state(cluster, transfer, "visible")
+    wait_for_state(cluster, transfer, "failed")
+    cluster.run_command("archive-1", "rm", transfer["id"])
+    wait_for_state(cluster, transfer, "abandoned")
 
 
-def restate_deletion(cluster):
-    """Returns a file that the restored store lacks at `accept`, its path, and the path of its copy."""
+def lose_deleted_file(cluster):
+    """Returns a push whose file and deletion the restored store lacks, its path, and the path of its copy."""
     transfer = cluster.publish_file("a")
     create_backup(cluster)
     lose_deletion_record(cluster, transfer)
     path = cluster.store / "objects/sat-01/s/00000001"
     saved_path = path.rename(cluster.directory / "saved-file")
     finish_recovery(cluster)
-    assert cluster.get_status(transfer)["is_deleted"]
+    wait_for_state(cluster, transfer, "failed")
     return transfer, path, saved_path
 
 
 def test_deleted_file_of_the_backup_can_be_copied_back_after_accept(cluster):
-    transfer, path, saved_path = restate_deletion(cluster)
+    transfer, path, saved_path = lose_deleted_file(cluster)
     saved_path.rename(path)
     cluster.run_command("archive-1", "prune", "--keep", 10)
     wait_until(lambda: cluster.list_files().get(1) == "a")
@@ -201,13 +202,14 @@ def test_deleted_file_of_the_backup_can_be_copied_back_after_accept(cluster):
     cluster.start_nodes("archive-1")
     wait_until(lambda: cluster.list_files().get(1) == "a")
     wait_until(lambda: not cluster.get_status(transfer, "sat-01").get("is_deleted"))
+    wait_for_state(cluster, transfer, "visible")
     cluster.run_command("archive-1", "rm", transfer["id"])
     assert 1 not in cluster.list_files()
 
 
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)
 def test_incomplete_copy_of_a_deleted_file_is_neither_listed_nor_pruned(cluster):
-    _, path, _ = restate_deletion(cluster)
+    _, path, _ = lose_deleted_file(cluster)
     path.mkdir()
     (path / "a").write_text("")
     cluster.run_command("archive-1", "prune", "--keep", 10)
@@ -217,74 +219,36 @@ def test_incomplete_copy_of_a_deleted_file_is_neither_listed_nor_pruned(cluster)
 
 
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)
-def test_repeated_rm_makes_a_restated_deletion_final(cluster):
-    transfer, path, saved_path = restate_deletion(cluster)
-    cluster.run_command("archive-1", "rm", transfer["id"])
-    saved_path.rename(path)
-    cluster.run_command("archive-1", "prune", "--keep", 10)
-    assert cluster.list_files("--state", "reappeared") == {1: "a"} and 1 not in cluster.list_files()
-
-
-def back_up_restated_deletion(cluster, backup):
-    """Returns a transfer whose restated deletion and whose file are both in `backup`."""
-    transfer, path, saved_path = restate_deletion(cluster)
-    [missing_file] = list_transfers(cluster, "archive-1", "--state", "failed")
-    cluster.run_command("archive-1", "abandon", missing_file["id"])
-    wait_for_state(cluster, missing_file, "abandoned")
+@pytest.mark.parametrize("is_plain_copy", [False, True])
+def test_repeated_deletion_outlasts_a_restore_that_has_its_file(cluster, tmp_path, is_plain_copy):
+    _, path, saved_path = lose_deleted_file(cluster)
+    wait_until(lambda: len(list_transfers(cluster, "archive-1", "--state", "failed")) == 2)
+    for missing_file in list_transfers(cluster, "archive-1", "--state", "failed"):
+        cluster.run_command("archive-1", "rm", missing_file["id"])
+    backup = tmp_path / "later-backup"
     copy_archive(cluster, backup)
     saved_path.rename(backup / path.relative_to(cluster.store))  # As an earlier copy leaves it.
     copy_archive(cluster, backup)
-    assert "a" in list_names(backup)
-    return transfer
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup may lack only the revocation")
-@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
-def test_restore_omits_the_file_of_a_restated_deletion(cluster, tmp_path):
-    backup = tmp_path / "later-backup"
-    back_up_restated_deletion(cluster, backup)
-    copy_archive(cluster, tmp_path / "restored", "--from", backup)
-    assert list_names(tmp_path / "restored") == ["after-restore"]
-
-
-@pytest.mark.xfail(strict=True, reason="it may be the file of a push whose commit the store lacks")
-@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
-def test_backup_drops_the_partial_file_of_a_restated_deletion(cluster, tmp_path):
-    _, path, _ = restate_deletion(cluster)
-    [missing_file] = list_transfers(cluster, "archive-1", "--state", "failed")
-    cluster.run_command("archive-1", "abandon", missing_file["id"])
-    wait_for_state(cluster, missing_file, "abandoned")
-    path.mkdir(exist_ok=True)
-    (path / "a").touch()
-    backup = tmp_path / "later-backup"
-    copy_archive(cluster, backup)
-    remove_path(path)
-    copy_archive(cluster, backup)
-    assert list_names(backup) == ["after-restore"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plain copy looks like a file copied back")
-@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
-def test_plain_copy_of_a_backup_keeps_a_restated_deletion(cluster, tmp_path):
-    backup = tmp_path / "later-backup"
-    transfer = back_up_restated_deletion(cluster, backup)
-    cluster.kill_nodes("archive-1")
-    shutil.copytree(backup, cluster.store, dirs_exist_ok=True)  # As `rsync -a` does.
-    cluster.start_nodes("archive-1")
-    # A gateway checks the paths of restated deletions every 5 s.
-    with contextlib.suppress(AssertionError):
-        wait_until(lambda: 1 in cluster.list_files())
-    assert cluster.get_status(transfer)["is_deleted"]
+    if is_plain_copy:
+        cluster.wipe_node("archive-1")
+        shutil.copytree(backup, cluster.store, dirs_exist_ok=True)  # As `rsync -a` does.
+        cluster.start_nodes("archive-1")
+    else:
+        restore_on_empty_gateway(cluster, backup)
+    cluster.publish_file("last")
+    assert cluster.list_files() == {3: "after-restore", 4: "last"}
+    assert list_names(cluster.store) == ["a", "after-restore", "last"]
 
 
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)
 def test_returned_file_that_a_second_restore_loses_is_missing(cluster):
-    transfer, path, saved_path = restate_deletion(cluster)
+    transfer, path, saved_path = lose_deleted_file(cluster)
     remove_path(cluster.directory / "lost-store")
     remove_path(cluster.directory / "backup")
     create_backup(cluster)
     saved_path.rename(path)
     wait_until(lambda: 1 in cluster.list_files())
+    cluster.publish_file("after-return")
     restore_backup(cluster, "restarted")
     cluster.accept_rollback()
     wait_for_state(cluster, transfer, "failed")

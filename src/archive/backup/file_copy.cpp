@@ -200,7 +200,7 @@ void ArchiveFileCopy::copy_logged_file(const std::vector<LoggedFile>& files) {
   };
   std::optional<Error> error;
   if (are_all_deleted(files)) {
-    // The source may lack the revocation of that deletion, or the commit of another push with this key.
+    // No record removes this key: the file had vanished, or is of another push whose commit is lost.
     error = copy_content(files.back());
     if (error && error->get_code() == ErrorCode::kMalformedData)
       return copy_unlogged_file(files.back().descriptor.key);
@@ -225,11 +225,12 @@ void ArchiveFileCopy::copy_unlogged_file(const std::string& key) {
   copier_.copy_object({.key = key, .is_directory = is_directory});
 }
 
+// A deleted file that somebody has copied back to the source stays, until another `rm` removes it there.
 std::set<std::string> ArchiveFileCopy::list_removable_keys() const {
   const auto deleted_keys = std::views::keys(deletions_);
   std::set<std::string> keys(deleted_keys.begin(), deleted_keys.end());
   for (const std::string& key : copier_.get_destination().find_absent_objects(keys)) keys.erase(key);
-  return keys;
+  return copier_.get_source().find_absent_objects(keys);
 }
 
 std::uint64_t ArchiveFileCopy::find_unsafe_deletion(const LogContents& logs) const {

@@ -17,8 +17,6 @@ constexpr Duration kFileCheckInterval = 5s;
 // A file that stays wrong is hashed again at this average rate.
 constexpr BitRate kRehashingRate = BitRate::from_mbps(800);
 constexpr std::size_t kPageSize = 256;
-// A restated deletion usually stays for good, and each check of it costs one request to a remote store.
-constexpr std::size_t kRemoteRestatedPageSize = 16;
 
 std::string format_log_source(const std::string& node_name, std::uint64_t epoch) {
   return epoch == 0 ? "log/" + node_name : fmt::format("log/{}/{}", node_name, epoch);
@@ -198,7 +196,7 @@ JobAttempt CatalogIndexer::prepare_file_check() {
   const auto query = std::make_shared<CatalogQuery>(missing_query_);
   const auto displaced_ids = std::make_shared<std::set<TransferId>>();
   return {[this, files, query, displaced_ids, now = loop_.get_time()] {
-            check_restated_deletions(files_.apply_new_deletions().epoch, now);
+            files_.apply_new_deletions();
             if (catalog_.get_missing_count() == 0) return query->before.reset();
             // A file that returns during index_log() is missing only in the database, and is amended again.
             *files = read_next_statuses(catalog_, *query);
@@ -217,30 +215,6 @@ JobAttempt CatalogIndexer::prepare_file_check() {
             check_job_.schedule_attempt(query->before ? kTickInterval : kFileCheckInterval);
             report_missing_files(*files, *displaced_ids, !query->before);
           }};
-}
-
-// Checks one page, and further ones while files have returned.
-void CatalogIndexer::check_restated_deletions(std::uint64_t epoch, MonotonicTime now) {
-  const std::size_t page_size = store_->is_remote() ? kRemoteRestatedPageSize : kPageSize;
-  for (bool has_more = true; has_more;) {
-    std::vector<TransferStatus> files = catalog_.list_restated_deletions(last_restated_id_, page_size);
-    has_more = files.size() == page_size;
-    last_restated_id_ = has_more ? files.back().id : TransferId();
-    if (files.empty()) return;
-    for (TransferStatus& file : files) {
-      file.is_deleted = false;
-      file.is_missing = true;
-    }
-    files_.mark_absent_files(files);
-    check_returned_files(files, now);
-    std::vector<TransferId> returned_ids;
-    for (const TransferStatus& file : files) {
-      if (!file.is_deleted) returned_ids.push_back(file.id);
-    }
-    // A full store must not stop the check of missing files.
-    if (returned_ids.empty() || !try_write([&] { files_.revoke_restated_deletions(returned_ids, epoch); }))
-      return;
-  }
 }
 
 // Sets is_deleted for those that have something other than their content at their paths.

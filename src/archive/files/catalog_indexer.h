@@ -33,7 +33,6 @@ class CatalogIndexer {
   JobAttempt prepare_file_check();
   void handle_tick();
   void check_returned_files(std::span<TransferStatus> files, MonotonicTime now);  // Blocks.
-  void check_restated_deletions(std::uint64_t epoch, MonotonicTime now);          // Blocks.
   void report_missing_files(const std::vector<TransferStatus>& files,
                             const std::set<TransferId>& displaced_ids, bool is_last_page);
 
@@ -52,7 +51,6 @@ class CatalogIndexer {
   std::set<std::string> unchecked_paths_;  // Those of missing_paths_ that no page of this round has had.
   std::uint64_t checked_missing_count_ = 0;
   std::map<TransferId, MonotonicTime> rehashing_times_;  // Only for check_returned_files().
-  TransferId last_restated_id_;  // Only for check_restated_deletions(): the end of its previous page.
   RetriedJob index_job_;
   RetriedJob removal_job_;
   RetriedJob check_job_;

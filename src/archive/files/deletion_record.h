@@ -10,11 +10,14 @@ struct DeletionRecord {
   std::vector<TransferId> ids;
   std::vector<std::string> keys;  // A file that was missing, or whose path another push has, has none.
   bool is_finished = false;
-  bool is_restated = false;  // It replaces lost records. It has no keys, although no file was missing.
-  // Files that are back at their paths. It revokes those of their deletions that are only restated.
+  // Only release 0.4.0 wrote the next two fields. is_restated marks a record without keys that replaced a
+  // lost one. returned_ids ends those deletions of its files that have only such a record.
+  bool is_restated = false;
   std::vector<TransferId> returned_ids;
+  bool is_vanished =
+      false;  // Written by `prune --vanished`. `keys` is empty, so no backup removes its copies.
 
-  OBT_FIELDS(ids, keys, is_finished, is_restated, returned_ids)
+  OBT_FIELDS(ids, keys, is_finished, is_restated, returned_ids, is_vanished)
   OBT_VERSION_1_FIELDS(ids, keys, is_finished)
 };
 

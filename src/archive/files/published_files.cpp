@@ -27,43 +27,6 @@ constexpr std::size_t kMaximumPushesPerSequence = 4;  // Each unnoticed restore 
 constexpr const char* kAppliedSource = "applied_deletions";
 constexpr const char* kFinishedSource = "finished_deletions";
 constexpr const char* kEpochSource = "deletion_epoch";
-// It is 1 once the log has revoked any deletion.
-constexpr const char* kRevocationsSource = "revoked_deletions";
-
-// Its position is the log index after the file's last applied revocation, or 0.
-std::string format_revocation_source(const TransferId& id) {
-  return fmt::format("{}/{}", kRevocationsSource, to_string(id));
-}
-
-// Logs the revocations that only the catalog has. Those files would otherwise count as deleted, even if the
-// store has lost them.
-void restate_lost_revocations(const Catalog& catalog, const RecordLog& deletions) {
-  if (catalog.read_position(kRevocationsSource) == 0) return;
-  std::set<TransferId> restated_ids;
-  std::map<TransferId, std::uint64_t> revocation_ends;
-  for (LogPosition position;;) {
-    const LogSegment<DeletionRecord> segment = deletions.read_records<DeletionRecord>(position);
-    position = segment.end;
-    std::uint64_t next_index = position.next_index - segment.records.size();
-    for (const DeletionRecord& record : segment.records) {
-      ++next_index;
-      if (record.is_restated) restated_ids.insert(record.ids.begin(), record.ids.end());
-      for (const TransferId& id : record.returned_ids) {
-        restated_ids.erase(id);
-        revocation_ends[id] = next_index;
-      }
-    }
-    if (!segment.is_at_end) continue;
-    DeletionRecord record{.is_finished = true};
-    // If the log has the catalog's last revocation, the restatement is of a later deletion.
-    std::ranges::copy_if(restated_ids, std::back_inserter(record.returned_ids), [&](const TransferId& id) {
-      return catalog.read_position(format_revocation_source(id)) > revocation_ends[id] &&
-             catalog.read_deletion_state(id) == DeletionState::kNone;
-    });
-    if (record.returned_ids.empty()) return;
-    deletions.append_record(position, std::move(record));
-  }
-}
 
 // Advances `query` to the following page. A resent base is a transfer, but no published file: only
 // BaseCollector may remove it, and that is not recorded.
@@ -518,8 +481,9 @@ void PublishedFiles::fence_deletions() const {
 }
 
 // A path that holds the file of another push keeps it.
-DeletionRecord PublishedFiles::create_deletion_record(std::span<const TransferStatus> files) const {
-  DeletionRecord record;
+DeletionRecord PublishedFiles::create_deletion_record(std::span<const TransferStatus> files,
+                                                      DeletionKind kind) const {
+  DeletionRecord record{.is_vanished = kind == DeletionKind::kVanished};
   std::set<TransferId> ids;
   for (const TransferStatus& file : files) ids.insert(file.id);
   for (const TransferStatus& file : files) {
@@ -528,15 +492,16 @@ DeletionRecord PublishedFiles::create_deletion_record(std::span<const TransferSt
       return !ids.contains(push.id) && (file.is_deleted || push.content->sha256 == file.content->sha256 ||
                                         confirm_returned_file(*store_, push));
     };
-    if (!file.is_missing && std::ranges::none_of(list_other_pushes_at_path(file), needs_path))
+    if (!record.is_vanished && !file.is_missing &&
+        std::ranges::none_of(list_other_pushes_at_path(file), needs_path))
       record.keys.push_back(format_file_key(file));
   }
   return record;
 }
 
-void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
+void PublishedFiles::delete_files(std::span<const TransferStatus> files, DeletionKind kind) const {
   OBT_CHECK(!files.empty());
-  DeletionRecord record = create_deletion_record(files);
+  DeletionRecord record = create_deletion_record(files, kind);
   if (files.front().direction == Direction::kPull) {
     remove_objects(*store_, record.keys);
     try {
@@ -553,9 +518,9 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
                                      segment.records.front().ids != record.ids ||
                                      segment.records.front().keys != record.keys;) {
     try {
-      end = apply_new_deletions();  // In a new epoch it can append a record too.
+      end = apply_new_deletions();
       // Another gateway may have deleted the push for which a path was kept.
-      if (record.keys.size() < record.ids.size()) record = create_deletion_record(files);
+      if (record.keys.size() < record.ids.size()) record = create_deletion_record(files, kind);
       require_unpulled_files(files);  // After `end` is read: see restore_claims.h.
       segment = deletions_->append_record(end, record);
     } catch (const Error& error) {
@@ -574,10 +539,10 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
   }
 }
 
-void PublishedFiles::delete_unpulled_files(std::vector<TransferStatus>& files) const {
+void PublishedFiles::delete_unpulled_files(std::vector<TransferStatus>& files, DeletionKind kind) const {
   while (!files.empty()) {
     try {
-      return delete_files(files);
+      return delete_files(files, kind);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kAlreadyExists) throw;
       const PulledFiles pulled_files = list_pulled_files();
@@ -588,50 +553,9 @@ void PublishedFiles::delete_unpulled_files(std::vector<TransferStatus>& files) c
   }
 }
 
-// Logs the deletions that only the catalog has, unless a restore has brought their files back. Those files
-// would otherwise count as lost, and be published again from any remaining copy.
-void PublishedFiles::restate_lost_deletions() const {
-  std::map<TransferId, std::string> unlogged_keys;
-  std::map<TransferId, std::string> logged_keys;
-  catalog_.visit_statuses(
-      [&](const TransferStatus& file) { unlogged_keys[file.id] = format_file_key(file); },
-      {.direction = Direction::kPush, .states = {TransferState::kVisible}, .is_deleted = true});
-  if (unlogged_keys.empty()) return;
-  for (LogPosition position;;) {
-    const LogSegment<DeletionRecord> segment = deletions_->read_records<DeletionRecord>(position);
-    position = segment.end;
-    for (const DeletionRecord& record : segment.records) {
-      for (const TransferId& id : record.ids) logged_keys.insert(unlogged_keys.extract(id));
-      for (const TransferId& id : record.returned_ids) unlogged_keys.insert(logged_keys.extract(id));
-    }
-    if (!segment.is_at_end) continue;
-    if (unlogged_keys.empty()) return;
-    const std::map batch(unlogged_keys.begin(),
-                         std::ranges::next(unlogged_keys.begin(), kMaximumBatchSize, unlogged_keys.end()));
-    std::set<std::string> keys;
-    for (const auto& [id, key] : batch) keys.insert(key);
-    const std::set<std::string> absent_keys = store_->find_absent_objects(keys);
-    // Without keys, so no backup removes its copy.
-    DeletionRecord record{.is_finished = true, .is_restated = true};
-    for (const auto& [id, key] : batch) {
-      if (absent_keys.contains(key)) {
-        record.ids.push_back(id);
-      } else {
-        unlogged_keys.erase(id);
-      }
-    }
-    if (!record.ids.empty()) deletions_->append_record(position, std::move(record));
-  }
-}
-
 LogPosition PublishedFiles::apply_new_deletions() const {
   LogPosition position{.next_index = catalog_.read_position(kAppliedSource),
                        .epoch = catalog_.read_position(kEpochSource)};
-  if (const auto registry = store_->find_log_registry();
-      registry && position.epoch < registry->get_epoch()->number) {
-    restate_lost_revocations(catalog_, *deletions_);
-    restate_lost_deletions();
-  }
   for (bool is_at_end = false; !is_at_end;) {
     const LogSegment<DeletionRecord> segment = deletions_->read_records<DeletionRecord>(position);
     is_at_end = segment.is_at_end;
@@ -641,11 +565,9 @@ LogPosition PublishedFiles::apply_new_deletions() const {
         .clears_deletions = segment.is_restarted,
         .positions = {{kAppliedSource, position.next_index}, {kEpochSource, position.epoch}}};
     if (segment.is_restarted) change.positions[kFinishedSource] = 0;
-    std::uint64_t next_index = position.next_index - segment.records.size();
     for (const DeletionRecord& record : segment.records) {
-      ++next_index;
       std::ranges::copy(record.ids, std::back_inserter(change.deleted_ids));
-      if (record.is_restated || record.keys.size() == record.ids.size())
+      if (record.is_vanished || record.is_restated || record.keys.size() == record.ids.size())
         std::ranges::copy(record.ids, std::back_inserter(change.removed_ids));
       for (const TransferId& id : record.ids) {
         change.returned_ids.erase(id);
@@ -653,25 +575,10 @@ LogPosition PublishedFiles::apply_new_deletions() const {
         if (record.is_restated) change.restated_ids.insert(id);
       }
       change.returned_ids.insert(record.returned_ids.begin(), record.returned_ids.end());
-      for (const TransferId& id : record.returned_ids) {
-        change.positions[kRevocationsSource] = 1;
-        change.positions[format_revocation_source(id)] = next_index;
-      }
     }
     catalog_.apply_change(change);
   }
   return position;
-}
-
-void PublishedFiles::revoke_restated_deletions(std::vector<TransferId> ids, std::uint64_t epoch) const {
-  while (!ids.empty()) {
-    const LogPosition end = apply_new_deletions();
-    std::erase_if(ids, [this](const TransferId& id) {
-      return catalog_.read_deletion_state(id) != DeletionState::kRestated;
-    });
-    if (ids.empty() || end.epoch != epoch) return;
-    deletions_->append_record(end, DeletionRecord{.is_finished = true, .returned_ids = ids});
-  }
 }
 
 void PublishedFiles::finish_deletions() const {

@@ -8,6 +8,11 @@
 
 namespace obt {
 
+enum class DeletionKind {
+  kRemoval,   // Removes the files from the store, and from each backup at its next copy.
+  kVanished,  // Only records that the files are absent. Backups keep their copies.
+};
+
 struct FilePage : CatalogPage {
   std::size_t absent_count = 0;  // Files that the page omits although no deletion is recorded.
 };
@@ -61,21 +66,20 @@ class PublishedFiles {
 
   PulledFiles list_pulled_files() const;
   // Throws kAlreadyExists if a pending pull reads one of them.
-  void delete_files(std::span<const TransferStatus> files) const;
-  void delete_unpulled_files(std::vector<TransferStatus>& files) const;  // Erases those from `files` instead.
+  void delete_files(std::span<const TransferStatus> files, DeletionKind kind = DeletionKind::kRemoval) const;
+  // Erases the files that a pull reads from `files` instead.
+  void delete_unpulled_files(std::vector<TransferStatus>& files,
+                             DeletionKind kind = DeletionKind::kRemoval) const;
   // Archive only. On return, each deletion is either in the catalog, or will see the existing restore claims.
   void fence_deletions() const;
   // Archive only. Applies every gateway's deletions to the catalog, and finishes the interrupted ones.
   void finish_deletions() const;
   LogPosition apply_new_deletions() const;  // Only the former. Returns the end of the log.
-  // Archive only. `ids` are files that were intact at their paths in `epoch`. Final deletions stay.
-  void revoke_restated_deletions(std::vector<TransferId> ids, std::uint64_t epoch) const;
 
  private:
   // Another file of the stream of `newest_file` that may have been accepted after it.
   std::optional<TransferStatus> find_unordered_file(const TransferStatus& newest_file) const;
-  DeletionRecord create_deletion_record(std::span<const TransferStatus> files) const;
-  void restate_lost_deletions() const;
+  DeletionRecord create_deletion_record(std::span<const TransferStatus> files, DeletionKind kind) const;
   void require_unpulled_files(std::span<const TransferStatus> files) const;
   // Visits the matches for which the store contradicts query.is_deleted.
   void visit_contradicted_files(CatalogQuery query, const BatchVisitor& visitor) const;

@@ -84,8 +84,6 @@ class Catalog {
   std::vector<TransferStatus> list_files(const CatalogStream& stream, std::uint64_t before_sequence,
                                          std::size_t limit, Freshness freshness = Freshness::kCurrent) const;
   std::vector<TransferStatus> list_newest_pushes() const;
-  DeletionState read_deletion_state(const TransferId& id) const;
-  std::vector<TransferStatus> list_restated_deletions(const TransferId& after_id, std::size_t limit) const;
   std::uint64_t read_position(const std::string& source) const;
   void apply_change(const CatalogChange& change);  // For what the archive's records can repeat.
 

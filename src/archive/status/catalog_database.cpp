@@ -223,7 +223,7 @@ class CatalogDatabase::Connection {
     for (const TransferId& id : change.restated_ids)
       execute_statement("INSERT OR IGNORE INTO restated_deletions VALUES (?)", id);
     for (const TransferId& id : change.returned_ids) {
-      if (select_deletion_state(id) != DeletionState::kRestated) continue;
+      if (select_integer("SELECT 1 FROM restated_deletions WHERE id = ?", id) == 0) continue;
       set_deleted(id, false);
       execute_statement("DELETE FROM removals WHERE id = ?", id);  // The store may lose the file again.
     }
@@ -238,13 +238,6 @@ class CatalogDatabase::Connection {
 
   bool has_added_tables() {  // Those of kRemovalsSchema.
     return select_integer("SELECT 1 FROM sqlite_master WHERE name = 'restated_deletions'") != 0;
-  }
-
-  DeletionState select_deletion_state(const TransferId& id) {
-    if (!has_deletion(id)) return DeletionState::kNone;
-    const bool is_restated =
-        has_added_tables() && select_integer("SELECT 1 FROM restated_deletions WHERE id = ?", id) != 0;
-    return is_restated ? DeletionState::kRestated : DeletionState::kFinal;
   }
 
   SQLite::Database database;
@@ -434,24 +427,6 @@ std::optional<TransferStatus> CatalogDatabase::read_by_idempotency_key(const std
   return run_reader([&](Connection& connection) {
     return connection.select_status("idempotency_key = ? AND idempotency_key != '' ORDER BY cursor DESC",
                                     key);
-  });
-}
-
-DeletionState CatalogDatabase::read_deletion_state(const TransferId& id) {
-  return run_reader([&](Connection& connection) { return connection.select_deletion_state(id); });
-}
-
-std::vector<TransferStatus> CatalogDatabase::list_restated_deletions(const TransferId& after_id,
-                                                                     std::size_t limit) {
-  return run_reader([&](Connection& connection) {
-    std::vector<TransferStatus> statuses;
-    if (!connection.has_added_tables()) return statuses;
-    const auto rows = connection.select_statuses(
-        "id IN (SELECT id FROM restated_deletions CROSS JOIN transfers USING (id) "
-        "WHERE restated_deletions.id > ? ORDER BY restated_deletions.id LIMIT ?) ORDER BY id",
-        after_id, limit);
-    while (rows->executeStep()) statuses.push_back(decode_row(*rows));
-    return statuses;
   });
 }
 

@@ -15,20 +15,14 @@ struct CatalogRow {
   bool ends_loss = false;              // It replaces a stored status that has is_missing set.
 };
 
-enum class DeletionState {
-  kNone,
-  kFinal,
-  kRestated,  // Its record was lost and logged again. It is revoked if the file returns.
-};
-
 // One atomic change.
 struct CatalogChange {
   std::vector<CatalogRow> rows;
   bool clears_deletions = false;
   std::vector<TransferId> deleted_ids;  // Sets is_deleted, also in statuses that are added later.
   std::vector<TransferId> removed_ids;  // Those of deleted_ids that were not missing. Clears is_missing.
-  std::set<TransferId> restated_ids;    // Those of deleted_ids whose deletion is DeletionState::kRestated.
-  std::set<TransferId> returned_ids;  // Clears is_deleted last, if the deletion is DeletionState::kRestated.
+  std::set<TransferId> restated_ids;    // See DeletionRecord::is_restated. They are among deleted_ids.
+  std::set<TransferId> returned_ids;    // Clears is_deleted last, if the deletion is only restated.
   std::vector<TransferId> undeleted_ids;
   std::map<std::string, std::uint64_t> positions;  // How far each source of changes has been applied.
 };
@@ -45,9 +39,6 @@ class CatalogDatabase {
   CatalogCounts read_counts();
   std::optional<TransferStatus> read_status(const TransferId& id);
   std::optional<TransferStatus> read_by_idempotency_key(const std::string& key);
-  DeletionState read_deletion_state(const TransferId& id);
-  // The files in DeletionState::kRestated, by ascending id.
-  std::vector<TransferStatus> list_restated_deletions(const TransferId& after_id, std::size_t limit);
   // At most query.limit matches, by descending id.
   std::vector<TransferStatus> list_statuses(const CatalogQuery& query);
   // These three cover the visible files that are not deleted.

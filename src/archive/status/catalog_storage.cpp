@@ -348,21 +348,6 @@ std::vector<TransferStatus> Catalog::list_missing_files(std::size_t limit,
   return files;
 }
 
-DeletionState Catalog::read_deletion_state(const TransferId& id) const {
-  DeletionState state = DeletionState::kNone;
-  run_on_database([&](CatalogDatabase& database) { state = database.read_deletion_state(id); });
-  return state;
-}
-
-std::vector<TransferStatus> Catalog::list_restated_deletions(const TransferId& after_id,
-                                                             std::size_t limit) const {
-  std::vector<TransferStatus> files;
-  run_on_database(
-      [&](CatalogDatabase& database) { files = database.list_restated_deletions(after_id, limit); });
-  for (TransferStatus& file : files) complete_status(file);
-  return files;
-}
-
 std::uint64_t Catalog::read_position(const std::string& source) const {
   std::uint64_t position = 0;
   run_on_database([&](CatalogDatabase& database) { position = database.read_position(source); });

@@ -65,13 +65,14 @@ std::optional<std::string> FileDeleter::find_undeleted_file() const {
   const FaultIndex faults = context_.index_faults();
   for (const auto& [period, deleter, status] : deleted_files_) {
     const bool is_push = status.direction == Direction::kPush;
-    // A push whose record is lost is published again.
+    // A push can be published again if the record of its publication or of its deletion is lost.
     const ScenarioTransfer& transfer = context_.scenario.transfers[parse_transfer_name(status.name).value()];
     const std::string log_key =
         format_log_key(Direction::kPush, context_.scenario.get_node(transfer.node).name);
-    const auto has_lost_record = [&](const ObservedFault& fault) {
+    const auto has_lost_record = [&, deletion_time = period.start](const ObservedFault& fault) {
       return fault.type == FaultType::kRecordLoss && fault.start >= transfer.time &&
-             fault.damaged_logs.contains(log_key);
+             (fault.damaged_logs.contains(log_key) ||
+              (fault.damaged_logs.contains(kDeletionLogKey) && fault.start >= deletion_time));
     };
     if (faults.find_disk_loss(is_push ? kObjectStore : deleter, period, context_.get_time()) ||
         (is_push && faults.find_fault(has_lost_record)))
