@@ -5,21 +5,26 @@
 #include "archive/backup/shard_copy.h"
 #include "archive/backup/transfer_state_copy.h"
 #include "archive/recovery/archive_identity.h"
+#include "base/core/deferred_error.h"
 
 namespace obt {
 namespace {
 
 // Has the source's ids, until the destination has an identity.
 constexpr const char* kFirstCopyKey = "probes/first-copy";
+// Has a staging name of the last copy that discarded the staging of others.
+constexpr const char* kLastDiscardKey = "probes/last-discard";
 constexpr int kMaximumPassCount = 50;
+constexpr int kMaximumCopyAttemptCount = 5;  // A real error must end a copy, however often others start.
 
 bool has_any_id(ObjectStore& store, const ArchiveIds& ids) {
   const ArchiveIds stored_ids = read_archive_ids(store);
   return std::ranges::find_first_of(stored_ids, ids) != stored_ids.end();
 }
 
+// A concurrent copy removes kFirstCopyKey after it has written the ids, so that key is read first.
 bool is_claimed(ObjectStore& destination, const ArchiveIds& ids) {
-  return has_any_id(destination, ids) || destination.read_record(kFirstCopyKey) == encode_record(ids);
+  return destination.read_record(kFirstCopyKey) == encode_record(ids) || has_any_id(destination, ids);
 }
 
 // A copy replaces and removes objects, so these must not be somebody's own files.
@@ -51,10 +56,23 @@ void check_distinct_stores(ObjectStore& source, ObjectStore& destination) {
                 destination.format_location(""));
 }
 
-void discard_interrupted_staging(ObjectStore& destination) {
-  for (const std::string& name : destination.list_children(kStagingKey)) {
-    if (destination.is_staged_by_owner(name)) destination.discard_staging(name);
-  }
+// The staging of a killed copy looks like that of a running one. kLastDiscardKey is written between the
+// listing and the removals, so a running copy that loses a write finds that record changed.
+void discard_earlier_staging(const StoreCopier& copier) {
+  ObjectStore& destination = copier.get_destination();
+  KeyList names = destination.list_children(kStagingKey);
+  std::erase_if(names, [&](const std::string& name) { return !destination.is_staged_by_owner(name); });
+  if (names.empty()) return;
+  // A full destination takes no record, and needs the space.
+  copier.try_job([&] { copier.write_record(kLastDiscardKey, as_bytes(destination.create_staging_name())); });
+  for (const std::string& name : names) copier.try_job([&] { destination.discard_staging(name); });
+}
+
+// Whether another copy has discarded staging since kLastDiscardKey had last_discard, which this updates.
+bool has_lost_staging(ObjectStore& destination, std::optional<Bytes>& last_discard) {
+  const std::optional<Bytes> previous = std::exchange(last_discard, destination.read_record(kLastDiscardKey));
+  return last_discard && last_discard != previous &&
+         !destination.is_staged_by_process(as_text(*last_discard));
 }
 
 // A file that cannot be read may have been deleted meanwhile in favor of a newer one, and a listing may miss
@@ -85,6 +103,19 @@ void copy_identity(StoreCopier& copier, const ArchiveIds& ids) {
   destination.remove_record(kFirstCopyKey);
 }
 
+void copy_contents(StoreCopier& copier, LogCopy& logs, const ArchiveIds& ids) {
+  ArchiveFileCopy files(copier, std::bind_front(remove_collected_bases, std::ref(copier)));
+  copy_files(copier, logs, files);
+  copy_transfer_state(copier, logs.get_contents(), files);
+  copy_shards(copier);
+  const std::uint64_t end_deletion_index = files.find_unsafe_deletion(logs.get_contents());
+  logs.write_records(end_deletion_index);
+  files.remove_deleted_files(end_deletion_index);
+  files.record_complete_streams(logs.get_contents());
+  remove_obsolete_state(copier, logs.get_contents(), files);
+  copy_identity(copier, ids);
+}
+
 }  // namespace
 
 ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination,
@@ -98,26 +129,29 @@ ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination,
   check_destination(destination, ids);
   if (has_any_id(destination, ids)) check_distinct_stores(source, destination);
   StoreCopier copier(source, destination);
-  LogCopy logs(copier);
-  logs.read_new_records();
-  if (!is_claimed(destination, ids)) copier.write_record(kFirstCopyKey, encode_record(ids));
-  if (!destination.is_remote())
-    destination.set_write_check(
-        [&store = destination.get_unguarded_store(), ids] { return is_claimed(store, ids); });
-  discard_interrupted_staging(destination);
-  migrate_destination(destination);
-
-  ArchiveFileCopy files(copier, std::bind_front(remove_collected_bases, std::ref(copier)));
-  copy_files(copier, logs, files);
-  copy_transfer_state(copier, logs.get_contents(), files);
-  copy_shards(copier);
-  const std::uint64_t end_deletion_index = files.find_unsafe_deletion(logs.get_contents());
-  logs.write_records(end_deletion_index);
-  files.remove_deleted_files(end_deletion_index);
-  files.record_complete_streams(logs.get_contents());
-  remove_obsolete_state(copier, logs.get_contents(), files);
-  copy_identity(copier, ids);
-  return copier.take_result();
+  std::optional<Bytes> last_discard = destination.read_record(kLastDiscardKey);
+  for (int attempt_count = 1;; ++attempt_count) {
+    DeferredError error;
+    error.run_step([&] {
+      LogCopy logs(copier);
+      logs.read_new_records();
+      if (!is_claimed(destination, ids)) copier.write_record(kFirstCopyKey, encode_record(ids));
+      if (!destination.is_remote())
+        destination.set_write_check(
+            [&store = destination.get_unguarded_store(), ids] { return is_claimed(store, ids); });
+      if (attempt_count == 1) discard_earlier_staging(copier);  // Otherwise two copies could stop each other.
+      migrate_destination(destination);
+      copy_contents(copier, logs, ids);
+    });
+    bool should_repeat = false;
+    if ((error.is_set() || copier.has_errors()) && attempt_count < kMaximumCopyAttemptCount)
+      DeferredError().run_step([&] { should_repeat = has_lost_staging(destination, last_discard); });
+    if (!should_repeat) {
+      error.throw_if_set();
+      return copier.take_result();
+    }
+    copier.clear_errors();
+  }
 }
 
 }  // namespace obt

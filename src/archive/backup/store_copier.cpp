@@ -53,6 +53,11 @@ void StoreCopier::report_error(const std::string& key, const Error& error) {
                                : cause);
 }
 
+void StoreCopier::clear_errors() {
+  result_.errors.clear();
+  is_destination_full_ = false;
+}
+
 void StoreCopier::copy_object(ObjectDescriptor descriptor) {
   const bool is_hash_known = descriptor.sha256 != Sha256Digest{};
   if (!is_hash_known) descriptor.sha256 = compute_object_sha256(source_, descriptor);

@@ -52,6 +52,9 @@ class StoreCopier {
   void remove_file(const std::string& key);  // From the destination.
 
   bool is_destination_full() const { return is_destination_full_; }
+  // These three are not thread-safe.
+  bool has_errors() const { return !result_.errors.empty(); }
+  void clear_errors();
   ArchiveCopyResult take_result() { return std::move(result_); }
 
  private:
