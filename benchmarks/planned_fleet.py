@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Runs one fleet and workload on a first-come plan and on a scheduled plan. See docs/benchmarks.md."""
+"""Runs one fleet and workload on a first-come plan and on a scheduled plan. See docs/benchmarks.md.
+
+With --ring-mbps, it compares the scheduled plan without and with crosslinks instead.
+"""
 
 import argparse
 import json
@@ -21,7 +24,7 @@ from plan_scorer import (
     match_passes,
     read_contacts,
 )
-from planning_cases import GEOMETRIES, ORIGIN, run_scheduler, write_case
+from planning_cases import GEOMETRIES, ORIGIN, Geometry, run_scheduler, write_case
 from scenario_files import PLAN_HEADER, TRANSFER_HEADER, format_node, read_rows, write_lines
 
 TIME_SCALE = 100
@@ -30,6 +33,8 @@ PUSH_PERIOD_S = 12 * 3600
 RUN_PERIOD_S = 17 * 3600
 DRIFT_PROBABILITY = 0.3
 DELAY_MS = 5
+RING_DELAY_MS = 24  # Once around an orbit, scaled as DELAY_MS is.
+RING_LOSS_PERCENT = 0.1
 GATEWAY_COUNT = 3
 SHARD_BYTES = 32 << 20
 PULL_LEAD_TIME_S = 6 * 3600  # Every shard is put and requested this long before the first pass.
@@ -109,6 +114,20 @@ def write_scenario(
     write_lines(directory / "transfers.csv", [f"{TRANSFER_HEADER},ordered_by,file", *transfers])
 
 
+def write_rings(directory: Path, geometry: Geometry, mbps: float) -> None:
+    """Joins each satellite to the next one of its plane."""
+    count = geometry.plane_count * geometry.plane_size
+    rows = [
+        f"sat-{index + 1:02},sat-{(index + geometry.plane_count) % count + 1:02},"
+        f"0,{RUN_PERIOD_S / TIME_SCALE},{mbps * BANDWIDTH_SCALE}"
+        for index in range(count)
+    ]
+    header = "node,peer,start,end,mbps"
+    write_lines(directory / "crosslink_plan.csv", [header, *rows])
+    actual_rows = [f"{row},{RING_LOSS_PERCENT},{RING_DELAY_MS / geometry.plane_size}" for row in rows]
+    write_lines(directory / "crosslinks.csv", [f"{header},loss_percent,delay_ms", *actual_rows])
+
+
 def summarize_run(output_directory: Path, pushes: list[tuple[float, str]]) -> float:
     """Prints true-scale minutes and returns the mean wait. An unfinished push counts until the run ends."""
     report = json.loads((output_directory / "report.json").read_text())
@@ -119,6 +138,7 @@ def summarize_run(output_directory: Path, pushes: list[tuple[float, str]]) -> fl
     waits = [(visible - time) / 60 for history in histories.values() for time, visible in history]
     print(
         f"{output_directory.name}: wait={statistics.fmean(waits):.1f} "
+        f"ideal_wait={report['mean_ideal_push_latency_s'] * TIME_SCALE / 60:.1f} "
         f"p99={statistics.quantiles(waits, n=100)[-1]:.0f} "
         f"safe_age={compute_safe_age(list(histories.values())) / 60:.0f} "
         f"visible={report['transfers']['visible']}/{len(pushes)} "
@@ -151,12 +171,15 @@ def main() -> None:
     parser.add_argument(
         "--prose", type=Path, help="Run only the scheduled plan, and pull excerpts of this text"
     )
+    parser.add_argument("--geometry", choices=GEOMETRIES, default="sun-synchronous")
+    parser.add_argument("--ring-mbps", type=float, help="Run the scheduled plan without and with rings")
+    parser.add_argument("--simulate", action="store_true", help="Run in virtual time")
     arguments = parser.parse_args()
     root, seed = arguments.output_directory, arguments.seed
     generator = random.Random(seed)
     pushes = sorted(
         (max(0, generator.gauss(time, PUSH_JITTER_S)), node)
-        for node, times in write_case(root, GEOMETRIES["sun-synchronous"], seed).items()
+        for node, times in write_case(root, GEOMETRIES[arguments.geometry], seed).items()
         for time in times
         if time < PUSH_PERIOD_S
     )
@@ -166,22 +189,33 @@ def main() -> None:
         "first_come": book_first_come(passes, read_rows(root / "stations.csv")),
         "scheduled": read_contacts(root / "plan.csv", ORIGIN),
     }
+    if arguments.ring_mbps:
+        plans = {"scheduled": plans["scheduled"], "rings": plans["scheduled"]}
     corpus = arguments.prose.read_bytes() if arguments.prose else b""
     if corpus:
-        del plans["first_come"]
+        plans = {"scheduled": plans["scheduled"]}
         pushes = [push for push in pushes if push[0] < PUSH_PERIOD_S]
     processes = []
     for name, plan in plans.items():
         match_passes(plan, passes)
         write_scenario(root / name, plan, pushes, seed, corpus)
-        command = [OBT, "lab", "run", root / name, "--output", root / f"{name}_run"]
+        if name == "rings":
+            write_rings(root / name, GEOMETRIES[arguments.geometry], arguments.ring_mbps)
+        command = [
+            OBT,
+            "lab",
+            "simulate" if arguments.simulate else "run",
+            root / name,
+            "--output",
+            root / f"{name}_run",
+        ]
         processes.append(subprocess.Popen(command, stdout=subprocess.DEVNULL))
     exit_statuses = [process.wait() for process in processes]
     if corpus:
         summarize_pulls(root / "scheduled_run", len(pushes), len({node for _, node in pushes}))
         raise SystemExit(any(exit_statuses))
-    first_come_wait, scheduled_wait = (summarize_run(root / f"{name}_run", pushes) for name in plans)
-    print(f"seed={seed} ratio={scheduled_wait / first_come_wait:.3f}")
+    baseline_wait, wait = (summarize_run(root / f"{name}_run", pushes) for name in plans)
+    print(f"seed={seed} ratio={wait / baseline_wait:.3f}")
     raise SystemExit(any(exit_statuses))
 
 

@@ -166,6 +166,8 @@ HttpResponse list_links(const ApiCall& call) {
   for (const LinkStatus& link : snapshot.links) {
     links.push_back({{"peer", call.get_name_lookup()(link.peer)},
                      {"state", kStateNames.at(static_cast<std::size_t>(link.state))},
+                     {"pass_holder",
+                      link.pass_holder == kNoNode ? Json() : Json(call.get_name_lookup()(link.pass_holder))},
                      {"send_mbps", link.send_rate.to_mbps()},
                      {"receive_mbps", link.receive_rate.to_mbps()},
                      {"round_trip_s", to_seconds(link.round_trip_time)},

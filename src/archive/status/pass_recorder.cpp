@@ -69,6 +69,7 @@ void PassRecorder::handle_stored_range(NodeId peer, Range range) {
 }
 
 void PassRecorder::begin_pass(NodeId peer) {
+  if (agent_.link->get_status(peer).pass_holder != kNoNode) return;  // The pass is another node's.
   const auto [item, is_new] = measurements_.try_emplace(peer);
   if (!is_new) return;
   spdlog::info("event=pass_opened peer={}", context_.get_name(peer));

@@ -56,6 +56,9 @@ class CustodyAgent final : private LinkClient {
   void handle_mismatch(NodeId peer, const std::optional<PeerMismatch>& mismatch) override {
     context.link_obstacles.set_mismatch(peer, mismatch);
   }
+  void handle_pass_grants(const PassGrants& grants) override {
+    context.link_obstacles.set_pass_grants(grants);
+  }
   bool has_transfers() const override { return !ledger.get_entries().empty(); }
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/core/observer_list.h"
+#include "transport/link/pass_sharing.h"
 #include "transport/link/peer_mismatch.h"
 
 namespace obt {
@@ -16,14 +17,26 @@ class LinkObstacles {
     if (mismatch) mismatches_.emplace(peer, *mismatch);
     change_observers.notify_observers();
   }
+  void set_pass_grants(const PassGrants& grants) {
+    pass_grants_ = grants;
+    grant_observers.notify_observers();
+  }
+
+  // What other nodes that share the pass over `station` leave to this one.
+  PassGrant get_pass_grant(NodeId station) const {
+    const auto grant = pass_grants_.find(station);
+    return grant != pass_grants_.end() ? grant->second : PassGrant{.has_downlink = true, .has_uplink = true};
+  }
   bool is_inhibited() const { return is_inhibited_; }
   const std::map<NodeId, PeerMismatch>& get_mismatches() const { return mismatches_; }
 
   ObserverList<> change_observers;
+  ObserverList<> grant_observers;
 
  private:
   bool is_inhibited_ = false;
   std::map<NodeId, PeerMismatch> mismatches_;
+  PassGrants pass_grants_;
 };
 
 }  // namespace obt

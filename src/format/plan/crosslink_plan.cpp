@@ -31,6 +31,15 @@ std::vector<Crosslink> read_crosslink_file(const TextSource& source, const Clust
   return crosslinks;
 }
 
+InitialCrosslinks read_initial_crosslinks(const ClusterConfig& cluster, NodeId local_node) {
+  if (!cluster.has_crosslinks() || cluster.get_node(local_node).role != Role::kOrbital) return {};
+  try {
+    return {read_crosslink_file(cluster.crosslink_plan, cluster)};
+  } catch (const Error& error) {
+    return {.error = error.what()};
+  }
+}
+
 std::string format_crosslinks(std::span<const Crosslink> crosslinks, const ClusterConfig& cluster) {
   std::string text = fmt::format("{}\n", fmt::join(kCrosslinkColumns, ","));
   for (const Crosslink& crosslink : crosslinks) {

@@ -251,6 +251,7 @@ void TransferSchedule::observe_contacts() {
   std::vector<OpenContact> contacts;
   for (const NodeId station : peers_.get_open_peers()) {
     const LinkStatus link = link_.get_status(station);
+    if (link.pass_holder != kNoNode) continue;  // Other sources can take that capacity.
     contacts.push_back({station, now - peers_.get_state_age(station), link.send_rate, measure_uplink(link),
                         link.loss_fraction});
   }

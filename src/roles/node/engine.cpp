@@ -84,6 +84,7 @@ class NodeEngine final : public Engine {
     start_plan_exchange(environment);
     const auto set_link_plan = [this] { agent_.link->set_plan(plans_.get_local_plan()); };
     set_link_plan();
+    if (!environment.crosslink_plan.empty()) agent_.link->set_crosslink_plan(environment.crosslink_plan);
     plans_.change_observers.add_observer(set_link_plan);
     store_->get_integrity().start_scrubbing(std::bind_front(&NodeEngine::handle_scrub_result, this));
     request_gateway_contacts();

@@ -31,7 +31,8 @@ struct EngineEnvironment {
   CatalogOptions catalog;
   std::string plan_file_error;              // Why initial_plan lacks rows of the plan file, or empty.
   std::uint64_t directory_fingerprint = 0;  // It changes when the data directory is copied.
-  OldDiskHandler handle_old_disk;           // Optional.
+  std::vector<Crosslink> crosslink_plan;
+  OldDiskHandler handle_old_disk;  // Optional.
 };
 
 inline constexpr std::size_t kMaximumProblemExampleCount = 50;

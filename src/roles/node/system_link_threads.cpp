@@ -9,6 +9,8 @@
 namespace obt {
 namespace {
 
+// The waits of all relays add up, and the source's rate control takes their variation for a queue.
+constexpr Duration kRelayAccumulationTime = 1ms;
 constexpr Duration kListenRetryInterval = 500ms;
 constexpr std::uint64_t kListenFailuresPerLogLine = 120;
 
@@ -28,6 +30,8 @@ void attach_thread_selector(int socket, std::uint32_t thread_count) {
 SystemLinkThreads::SystemLinkThreads(const ClusterConfig& cluster, NodeId self, SystemEventLoop& engine_loop,
                                      std::function<void()> before_post)
     : engine_loop_(engine_loop), before_post_(std::move(before_post)) {
+  if (cluster.has_crosslinks() && cluster.get_node(self).role == Role::kOrbital)
+    maximum_accumulation_time_ = kRelayAccumulationTime;
   const SocketAddress address = resolve_address(cluster.get_node(self).listen, HostLookup::kBlocking);
   const std::size_t thread_count = choose_link_thread_count(cluster, self, count_usable_cores());
   // The first bind() is exclusive, so it fails if another process has the port.
@@ -104,8 +108,8 @@ LinkDevices SystemLinkThreads::get_devices(std::size_t thread_index) {
 
 void SystemLinkThreads::set_datagram_handler(std::size_t thread_index, DatagramHandler handler) {
   LinkThread& link = threads_[thread_index];
-  link.loop.watch_descriptor(link.socket.get_descriptor(), [&link, handler = std::move(handler)] {
-    const Duration delay = link.socket.receive_datagrams(handler);
+  link.loop.watch_descriptor(link.socket.get_descriptor(), [this, &link, handler = std::move(handler)] {
+    const Duration delay = std::min(link.socket.receive_datagrams(handler), maximum_accumulation_time_);
     if (delay > 0s) link.loop.suspend_descriptor(link.socket.get_descriptor(), delay);
   });
 }

@@ -50,6 +50,7 @@ class SystemLinkThreads final : public LinkThreads {
 
   SystemEventLoop& engine_loop_;
   std::function<void()> before_post_;
+  Duration maximum_accumulation_time_ = kReceiveAccumulationTime;
   std::atomic<bool> is_listening_ = false;
   std::deque<LinkThread> threads_;
   std::optional<TcpListener> listener_;  // On the first thread.

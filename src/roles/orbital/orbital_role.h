@@ -9,6 +9,7 @@
 #include "roles/node/node_role.h"
 #include "roles/orbital/bases/base_reporter.h"
 #include "roles/orbital/bases/base_supplier.h"
+#include "roles/orbital/pass_claimant.h"
 #include "roles/orbital/pull/offer_receiver.h"
 #include "roles/orbital/pull/pull_planner.h"
 #include "roles/orbital/push/claim_revoker.h"
@@ -107,6 +108,7 @@ class OrbitalRole final : public TransferEndpoint {
   PullReserver pull_reserver_{agent_.context.loop, agent_.ledger, statuses_, schedule_, inbox_, inbox_space_};
   PullPlanner pull_planner_{agent_.context, *agent_.link,       agent_.peers,   agent_.router, agent_.ledger,
                             statuses_,      inbox_.get_queue(), pull_reserver_, inbox_space_};
+  PassClaimant pass_claimant_{agent_, downlink_, pull_planner_};
   OutcomeWitness outcome_witness_;
   RefusalReporter refusals_;
   GroundObstacles ground_obstacles_{agent_.context, agent_.peers, [this] { statuses_.schedule_updates(); }};

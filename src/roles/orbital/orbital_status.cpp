@@ -81,6 +81,9 @@ void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
   } else if (receiver != entry.peers.end()) {
     status.state = TransferState::kActive;
     status.reason = {ReasonCode::kSending, "sending to " + agent_.context.get_name(receiver->first)};
+    if (const NodeId pass_holder = agent_.link->get_status(receiver->first).pass_holder;
+        pass_holder != kNoNode)
+      status.reason.text += " in the pass of " + agent_.context.get_name(pass_holder);
   } else if (remaining_bytes == 0 && downlink_.select_manifest(entry, kNoNode) == nullptr) {
     describe_complete_payload(status,
                               Reason{ReasonCode::kInGroundCustody,
@@ -168,6 +171,7 @@ Reason OrbitalRole::explain_queueing(const TransferStatus& status) const {
 }
 
 std::uint64_t OrbitalRole::count_excess_push_bytes(NodeId station) const {
+  if (!agent_.context.link_obstacles.get_pass_grant(station).has_downlink) return 0;
   const OutboundFlow& flow = agent_.get_flow(station);
   if (!flow.is_sending() && !flow.is_peer_full()) return 0;
   return subtract_saturating(schedule_.get_backlog_bytes(Direction::kPush),
@@ -180,7 +184,9 @@ PassLoad OrbitalRole::get_pass_load(NodeId station) const {
       compute_saturating_bytes(agent_.context, agent_.context.self, Direction::kPull);
   return {{{.is_saturated = count_excess_push_bytes(station) >= kLoadUnitBytes,
             .obstacle = ground_obstacles_.is_full(station) ? PassCause::kStationFull : PassCause::kLowRate},
-           {.is_saturated = has_pull_backlog && agent_.link->get_status(station).receive_rate > BitRate{}}}};
+           {.is_saturated = has_pull_backlog &&
+                            agent_.context.link_obstacles.get_pass_grant(station).has_uplink &&
+                            agent_.link->get_status(station).receive_rate > BitRate{}}}};
 }
 
 }  // namespace obt

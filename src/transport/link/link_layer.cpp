@@ -29,6 +29,15 @@ class ThreadedLinkLayer final : public LinkLayer {
       calls_[index].add_callback([&runner = runners_[index], windows] { runner.set_windows(windows); });
   }
 
+  void set_crosslink_plan(std::span<const Crosslink> crosslinks) override {
+    const SharedWindows windows = std::make_shared<PlannedWindows>(crosslinks, self_);
+    calls_.front().add_callback([this, windows] { runners_.front().set_crosslink_windows(windows); });
+  }
+
+  void set_pass_demand(const PassDemand& demand) override {
+    calls_.front().add_callback([this, demand] { runners_.front().set_pass_demand(demand); });
+  }
+
   void set_inhibited(bool is_inhibited) override { engine_.is_inhibited = is_inhibited; }
 
   void request_contact(NodeId peer, MonotonicTime end_time) override {

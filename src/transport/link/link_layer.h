@@ -5,7 +5,9 @@
 #include "base/security/key_ring.h"
 #include "format/bundle/transfer_bundle.h"
 #include "format/plan/contact_plan.h"
+#include "format/plan/crosslink_plan.h"
 #include "transport/link/link_threads.h"
+#include "transport/link/pass_sharing.h"
 #include "transport/link/peer_mismatch.h"
 
 namespace obt {
@@ -48,6 +50,7 @@ struct LinkStatus {
   std::uint64_t contact_number = 0;  // Increases whenever the state becomes kClosed.
   BootId peer_boot_id{};             // Valid in kOpen.
   std::optional<PeerMismatch> mismatch;
+  NodeId pass_holder = kNoNode;  // Of a relayed contact: the orbital node whose pass it uses.
   std::optional<MonotonicTime> last_heard_time;
   BitRate send_rate;           // The pacing rate.
   BitRate expected_send_rate;  // From the plan or the configuration.
@@ -106,6 +109,7 @@ class LinkClient {
   virtual void handle_control_message(NodeId peer, ByteView message) = 0;
   virtual void handle_beacon_payload(NodeId peer, ByteView payload) = 0;
   virtual void handle_mismatch(NodeId /*peer*/, const std::optional<PeerMismatch>& /*mismatch*/) {}
+  virtual void handle_pass_grants(const PassGrants& /*grants*/) {}  // Only in a fleet with crosslinks.
   // While it is true, an orbital node of a large fleet searches faster for contacts that the plan lacks.
   virtual bool has_transfers() const { return false; }
 };
@@ -134,6 +138,9 @@ class ContactControl {
 class LinkLayer : public ContactControl {
  public:
   virtual void set_plan(SharedPlan plan) = 0;
+  // Both have an effect only on an orbital node of a fleet with crosslinks.
+  virtual void set_crosslink_plan(std::span<const Crosslink> crosslinks) = 0;
+  virtual void set_pass_demand(const PassDemand& demand) = 0;
   // Takes effect at once: no further datagram is sent on a space link. The node still receives.
   virtual void set_inhibited(bool is_inhibited) = 0;
 };

@@ -14,6 +14,9 @@ INSTANTIATE_TEST_SUITE_P(, RandomSimulationTest, testing::Range<std::uint64_t>(1
 INSTANTIATE_TEST_SUITE_P(Checkpoints, RandomSimulationTest,
                          testing::Range(kFirstCheckpointSeed, kFirstCheckpointSeed + 100, kSeedsPerTest),
                          testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Crosslinks, RandomSimulationTest,
+                         testing::Range(kFirstCrosslinkSeed, kFirstCrosslinkSeed + 50, kSeedsPerTest),
+                         testing::PrintToStringParamName());
 
 TEST_P(RandomSimulationTest, KeepsPromisesFromSeed) {
   for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {

@@ -14,19 +14,33 @@ std::optional<double> compute_ratio(double numerator, double denominator) {
 // Without the station's report, packet headers and retransmissions count as feedback: an upper bound.
 std::optional<double> compute_feedback_fraction(const RunIndex& run, const std::vector<PassMetrics>& passes) {
   const Observation& observation = run.observation;
-  std::map<NodePair, std::uint64_t> payload_bytes;
-  for (const PassMetrics& pass : passes) payload_bytes[{pass.station, pass.node}] += pass.uplink.sent_bytes;
-  double feedback_bytes = 0;
+  struct UplinkTraffic {
+    std::uint64_t payload_bytes = 0;
+    std::uint64_t serialized_bytes = 0;
+    ReportedTraffic reported;
+  };
+  // With crosslinks, a station reports by destination, whereas the emulator counts by pass holder.
+  const auto get_key = [&](NodePair pair) {
+    return NodePair(pair.first, run.scenario.has_crosslinks() ? kNoNode : pair.second);
+  };
+  std::map<NodePair, UplinkTraffic> uplinks;
+  for (const PassMetrics& pass : passes)
+    uplinks[get_key({pass.station, pass.node})].payload_bytes += pass.uplink.sent_bytes;
   for (const auto& [pair, counters] : observation.space_channels) {
-    if (run.is_orbital(pair.first)) continue;
-    const auto traffic = observation.reported_traffic.find(pair);
-    if (payload_bytes[pair] > 0 && traffic != observation.reported_traffic.end()) {
-      feedback_bytes +=
-          compute_ratio(traffic->second.sent_feedback_bytes, traffic->second.sent_bytes).value_or(0) *
-          counters.serialized_bytes;
-    } else {
-      feedback_bytes += counters.serialized_bytes - std::min(counters.serialized_bytes, payload_bytes[pair]);
-    }
+    if (!run.is_orbital(pair.first)) uplinks[get_key(pair)].serialized_bytes += counters.serialized_bytes;
+  }
+  for (const auto& [pair, traffic] : observation.reported_traffic) {
+    if (!run.is_orbital(pair.second)) continue;
+    uplinks[get_key(pair)].reported.sent_bytes += traffic.sent_bytes;
+    uplinks[get_key(pair)].reported.sent_feedback_bytes += traffic.sent_feedback_bytes;
+  }
+  double feedback_bytes = 0;
+  for (const auto& [pair, uplink] : uplinks) {
+    const std::optional<double> fraction =
+        compute_ratio(uplink.reported.sent_feedback_bytes, uplink.reported.sent_bytes);
+    feedback_bytes += uplink.payload_bytes > 0 && fraction
+                          ? *fraction * uplink.serialized_bytes
+                          : uplink.serialized_bytes - std::min(uplink.serialized_bytes, uplink.payload_bytes);
   }
   double capacity_bytes = 0;
   for (const ScenarioContact& contact : run.scenario.contacts) {

@@ -287,8 +287,9 @@ class OrderChecker {
              !run_.faults.find_record_loss(run_.get_log_key(row_index), {transfer.time, time}, time);
     };
     const auto is_unrecorded_pass = [&](const ScenarioContact& pass) {
-      return pass.node == node_ && pass.station == holder && pass.start > loss.snapshot_time &&
-             pass.end < loss.start && run_.scenario.replacement_plans.empty() &&
+      return (pass.node == node_ || run_.scenario.has_crosslinks()) && pass.station == holder &&
+             pass.start > loss.snapshot_time && pass.end < loss.start &&
+             run_.scenario.replacement_plans.empty() &&
              !run_.faults.find_fault(kAnyNode, {kClockError}, {{}, time});
     };
     return std::ranges::any_of(run_.observation.files, is_forgotten_push) ||

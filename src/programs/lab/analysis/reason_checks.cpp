@@ -108,6 +108,7 @@ class ReasonChecker {
     if (problem.kind == "storage_nearly_full") return may_lack_storage(problem.node, problem.start);
     if (problem.kind == "no_second_copy" && may_lack_station_storage(problem.start)) return true;
     if (problem.kind == "streams_await_report" && awaits_silent_gateway(problem)) return true;
+    if (problem.kind == "crosslink_down" && has_dead_crosslink(problem.node, problem.end)) return true;
     const auto rule = kProblemRules.find(problem.kind);
     if (rule == kProblemRules.end())
       return has_current_fault(kAnyNode, kServiceFaults, period, problem.orbital_node);
@@ -118,6 +119,19 @@ class ReasonChecker {
   }
 
  private:
+  // Whether a planned crosslink of `node` did not work throughout the last seconds before `time`.
+  bool has_dead_crosslink(NodeId node, Duration time) const {
+    const Duration start = time - 3s;
+    return std::ranges::any_of(run_.scenario.crosslink_plan, [&](const ScenarioCrosslink& planned) {
+      const auto is_working = [&](const ScenarioCrosslink& actual) {
+        return std::minmax(actual.node, actual.peer) == std::minmax(planned.node, planned.peer) &&
+               actual.rate > BitRate{} && actual.start <= start && time <= actual.end;
+      };
+      return (planned.node == node || planned.peer == node) && planned.start <= time &&
+             start <= planned.end && std::ranges::none_of(run_.scenario.crosslinks, is_working);
+    });
+  }
+
   // Whether the store may have lost the pull's ticket, or its node has restarted since, on a replaced disk.
   bool may_lack_position(std::size_t row_index, Duration time) const {
     const ScenarioTransfer& transfer = run_.scenario.transfers[row_index];

@@ -32,14 +32,20 @@ class CaseGenerator {
 
   SimulationCase generate_case(const std::vector<std::string>& fault_kinds) {
     draw_settings();
-    add_nodes(Role::kOrbital, "sat", draw_choice<int>({1, 1, 2}), orbital_nodes_);
+    const bool has_crosslinks = scenario_.seed >= kFirstCrosslinkSeed;
+    add_nodes(Role::kOrbital, "sat",
+              has_crosslinks ? draw_choice<int>({2, 3, 4, 6}) : draw_choice<int>({1, 1, 2}), orbital_nodes_);
     add_nodes(Role::kStation, "gs", draw_choice<int>({1, 2, 2, 3}), stations_);
     add_nodes(Role::kArchive, "archive", draw_choice<int>({1, 1, 2, 3}), gateways_);
     result_.is_store_on_gateway_disk = gateways_.size() == 1 && random_.draw_bool(0.7);
-    for (const NodeId node : orbital_nodes_) add_drifting_passes(node);
+    for (const NodeId node : orbital_nodes_) {
+      if (!has_crosslinks || node == orbital_nodes_.back() || random_.draw_bool(0.3))
+        add_drifting_passes(node);
+    }
+    if (has_crosslinks) add_crosslinks();
     for (std::uint64_t count = random_.draw_integer(1, 14); count > 0; --count) add_transfer();
-    const bool needs_checkpoints =
-        scenario_.seed >= kFirstCheckpointSeed || std::ranges::count(fault_kinds, "base_loss") > 0;
+    const bool needs_checkpoints = (scenario_.seed >= kFirstCheckpointSeed && !has_crosslinks) ||
+                                   std::ranges::count(fault_kinds, "base_loss") > 0;
     if (needs_checkpoints || random_.draw_bool(kCheckpointProbability)) add_checkpoint_series();
     if (random_.draw_bool(kLongQueueProbability)) add_long_queue();
     if (random_.draw_bool(kOverlapProbability)) overlap_submissions();
@@ -132,6 +138,34 @@ class CaseGenerator {
     contact.delay = draw_choice<Duration>({20ms, 30ms, 40ms, 150ms});
     contact.burst_packets = draw_choice<double>({1, 1, 5});
     return contact;
+  }
+
+  // A chain, with further links that close rings.
+  void add_crosslinks() {
+    for (const NodeId node : orbital_nodes_) {
+      for (NodeId peer = node + 1; peer <= orbital_nodes_.back(); ++peer) {
+        if (peer == node + 1 || random_.draw_bool(0.25)) add_drifting_crosslink(node, peer);
+      }
+    }
+  }
+
+  // It is interrupted, dead, unplanned, lossy or off its rate, and may last through the drain.
+  void add_drifting_crosslink(NodeId node, NodeId peer) {
+    const Duration end = scenario_.duration + (random_.draw_bool(0.5) ? scenario_.drain : 0s);
+    const ScenarioCrosslink planned{node, peer, 0s, end, BitRate::from_mbps(random_.draw_real(0.5, 12))};
+    if (random_.draw_bool(0.85)) scenario_.crosslink_plan.push_back(planned);
+    for (Duration start = 0s; start < end;) {
+      ScenarioCrosslink& actual = scenario_.crosslinks.emplace_back(planned);
+      actual.start = start;
+      if (start < scenario_.duration && random_.draw_bool(0.6))
+        actual.end = std::min(end, start + random_.draw_duration(300ms, 8s));
+      actual.rate =
+          BitRate::from_mbps(planned.rate.to_mbps() * draw_choice<double>({1, 1, 1, 1, 1, 0, 0.3, 2}));
+      actual.loss_fraction = draw_choice<double>({0, 0, 0.01, 0.1});
+      actual.delay = draw_choice<Duration>({2ms, 12ms, 17ms});
+      actual.burst_packets = draw_choice<double>({1, 1, 5});
+      start = actual.end + random_.draw_duration(0s, 2s);
+    }
   }
 
   std::uint64_t draw_size() {
@@ -249,6 +283,9 @@ class CaseGenerator {
     }
     result_.drain_passes->downlink.bits_per_second *= factor;
     result_.drain_passes->uplink.bits_per_second *= factor;
+    for (auto* crosslinks : {&scenario_.crosslink_plan, &scenario_.crosslinks}) {
+      for (ScenarioCrosslink& crosslink : *crosslinks) crosslink.rate.bits_per_second *= factor;
+    }
     for (auto* contacts : {&scenario_.plan, &scenario_.contacts}) {
       for (ScenarioContact& contact : *contacts) {
         contact.downlink.bits_per_second *= factor;

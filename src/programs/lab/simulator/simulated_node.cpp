@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "format/content/tar_packer.h"
+#include "programs/lab/scenario_cluster.h"
 
 namespace obt {
 namespace {
@@ -56,7 +57,8 @@ void SimulatedNode::start_process() {
          .trace = this,
          .use_ingest_threads = false,
          .catalog = {.database_path = catalog_file_.get_path(),
-                     .recent_count = context_.settings.recent_status_count.value_or(kRecentStatusCount)}});
+                     .recent_count = context_.settings.recent_status_count.value_or(kRecentStatusCount)},
+         .crosslink_plan = create_crosslink_plan(context_.scenario, kSimulationEpoch)});
   } catch (const Error&) {
     stop_process();
     throw;

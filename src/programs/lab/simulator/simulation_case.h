@@ -169,6 +169,8 @@ struct SimulationCase {
 
 // From this seed on, a case also has series of checkpoints, and faults of their bases.
 inline constexpr std::uint64_t kFirstCheckpointSeed = 1'000'000'000;
+// From this seed on, a case has more orbital nodes and crosslinks between them instead.
+inline constexpr std::uint64_t kFirstCrosslinkSeed = 2'000'000'000;
 
 // A small fleet with a random workload and random faults, followed by fault-free contacts. With fault_kinds,
 // which are from list_fault_kinds(), it has faults of these kinds only, close together in time.

@@ -161,6 +161,7 @@ bool GroundSurvey::is_awaited(const SurveyRequest& request, NodeId silent_node) 
 }
 
 // Whether the plan has a whole pass over the station, during its silence, of which the disk knows nothing.
+// Crosslinks, also unplanned ones, can carry the node's pushes to the pass of any other orbital node.
 bool GroundSurvey::has_unrecorded_pass(NodeId orbital_node, const ChainHeader& header, NodeId station) const {
   const WallTime now = context_.get_wall_time();
   const Duration silence = peers_.get_silence(station);
@@ -175,8 +176,9 @@ bool GroundSurvey::has_unrecorded_pass(NodeId orbital_node, const ChainHeader& h
   }
   const WallTime start_time =
       header.start_time < std::max(header.recorded_time, kEarliestSetClock) ? now : header.start_time;
-  const std::vector<Pass> passes = list_upcoming_passes(
-      *context_.plan, orbital_node, std::max(silence_start, header.recorded_time), kMaximumSearchedPasses);
+  const std::vector<Pass> passes =
+      list_upcoming_passes(*context_.plan, context_.cluster.has_crosslinks() ? station : orbital_node,
+                           std::max(silence_start, header.recorded_time), kMaximumSearchedPasses);
   return std::ranges::any_of(passes, [&](const Pass& pass) {
     return pass.station == station && pass.start > header.recorded_time && pass.end <= start_time;
   });

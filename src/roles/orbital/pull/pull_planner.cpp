@@ -45,7 +45,19 @@ PullPlanner::PullPlanner(NodeContext& context, LinkLayer& link, PeerTable& peers
   peers_.status_observers.add_observer([this](NodeId station, const PeerStatus&) {
     if (!is_stalled(station)) schedule_update(/*is_urgent=*/false);
   });
+  context_.link_obstacles.grant_observers.add_observer([this] { schedule_update(/*is_urgent=*/true); });
   peers_.contact_observers.add_observer(std::bind_front(&PullPlanner::handle_contact_state, this));
+}
+
+std::vector<const CustodyEntry*> PullPlanner::list_waiting_pulls() const {
+  std::vector<const CustodyEntry*> pulls;
+  for (const TransferId& id : next_pull_ids_) {
+    const CustodyEntry* entry = ledger_.find_entry(id);
+    if (entry != nullptr && !entry->is_closed() && space_.is_reserved(id) &&
+        !(get_missing_ranges(*entry) - unite_grants(id, kNoNode)).empty())
+      pulls.push_back(entry);
+  }
+  return pulls;
 }
 
 bool PullPlanner::lacks_gateway(NodeId station) const {
@@ -89,6 +101,8 @@ void PullPlanner::update_demands() {
   }
   reassign_lagging_grants();
   const std::vector<CustodyEntry*> pulls = select_pulls(stations);
+  next_pull_ids_.clear();
+  for (const CustodyEntry* entry : pulls) next_pull_ids_.push_back(entry->id);
   next_update_time_ = context_.get_time() + kMinimumUpdateInterval;
   for (const NodeId station : stations) send_demand(station, compute_demand(station, pulls));
   send_prefetch_list(pulls);
@@ -108,8 +122,10 @@ void PullPlanner::reassign_lagging_grants() {
   }
   for (auto& [station, grant] : grants_) {
     if (context_.get_time() - grant.progress_time < kLagDuration) continue;
-    const auto idle = std::ranges::find_if(
-        grants_, [&](const auto& item) { return item.second.ranges.empty() && !lacks_gateway(item.first); });
+    const auto idle = std::ranges::find_if(grants_, [&](const auto& item) {
+      return item.second.ranges.empty() && !lacks_gateway(item.first) &&
+             context_.link_obstacles.get_pass_grant(item.first).has_uplink;
+    });
     if (idle != grants_.end()) std::swap(idle->second.ranges, grant.ranges);
   }
 }
@@ -158,7 +174,8 @@ Demand PullPlanner::compute_demand(NodeId station, const std::vector<CustodyEntr
   grants_[station].is_without_gateway = lacks_gateway(station);
   Demand demand{.orbital_node = context_.self};
   const auto held_digests = space_.list_digests(kMaximumHeldDigests);
-  std::uint64_t window_bytes = compute_window_bytes(station);
+  std::uint64_t window_bytes =
+      context_.link_obstacles.get_pass_grant(station).has_uplink ? compute_window_bytes(station) : 0;
   std::vector<DemandItem> reply_items;
   for (CustodyEntry* entry : pulls) {
     DemandItem item{.id = entry->id, .is_reply_demanded = queue_.get_needs(entry->id).needs_reply};

@@ -12,6 +12,8 @@ class PullPlanner {
               StatusPublisher& statuses, PullQueue& queue, PullReserver& reserver, const InboxSpace& space);
 
   bool is_granted(const TransferId& id) const { return !unite_grants(id, kNoNode).empty(); }
+  // The next pulls in send order that have ranges which no station has been asked for.
+  std::vector<const CustodyEntry*> list_waiting_pulls() const;
 
  private:
   struct StationGrant {
@@ -51,8 +53,9 @@ class PullPlanner {
   PullReserver& reserver_;
   const InboxSpace& space_;
   std::map<NodeId, StationGrant> grants_;
-  MonotonicTime next_update_time_;   // Bounds the CPU time.
-  MonotonicTime next_routine_time_;  // Bounds the share of the downlink.
+  std::vector<TransferId> next_pull_ids_;  // As of the last update.
+  MonotonicTime next_update_time_;         // Bounds the CPU time.
+  MonotonicTime next_routine_time_;        // Bounds the share of the downlink.
   MonotonicTime next_prefetch_time_;
   Timer update_timer_{context_.loop, [this] { update_demands(); }};
 };

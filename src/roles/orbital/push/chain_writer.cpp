@@ -1,6 +1,7 @@
 #include "roles/orbital/push/chain_writer.h"
 
 #include "archive/status/status_text.h"
+#include "custody/messaging/planned_rate.h"
 #include "custody/store/node_records.h"
 #include "format/plan/pass.h"
 
@@ -10,6 +11,8 @@ namespace {
 constexpr std::string_view kChainRecord = "chain";
 constexpr std::string_view kVersion1TimeRecord = "last_contact_time";
 constexpr Duration kReportInterval = 1s;
+constexpr Duration kAssumedPassDuration = 10s;
+constexpr Duration kMinimumRecordInterval = 1s;
 constexpr Duration kMaximumPassCheckInterval = 30s;  // The plan may change, and the wall clock may step.
 // After this many passes without a push, only those that reach no gateway are recorded.
 constexpr std::size_t kMaximumIdlePassCount = 100;
@@ -168,6 +171,14 @@ void ChainWriter::record_passes() {
       is_record_due |=
           ++idle_pass_count_ <= kMaximumIdlePassCount || gateway_times_[pass.station] < pass.start;
     }
+  }
+  // The node does not know the passes of the others, so it records at least once in a pass of its own length.
+  if (context_.cluster.has_crosslinks()) {
+    const Duration pass_duration = estimate_pass_duration(context_, context_.self);
+    const Duration interval = std::clamp((pass_duration > 0s ? pass_duration : kAssumedPassDuration) / 2,
+                                         kMinimumRecordInterval, kMaximumPassCheckInterval);
+    is_record_due |= now - record_.recorded_time >= interval / 2;
+    pass_timer_.arm_after(interval);
   }
   if (is_record_due) store_lineage();
 }

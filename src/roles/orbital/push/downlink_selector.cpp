@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMergeTimeout = 250ms;
 constexpr Duration kBlindManifestInterval = 500ms;
 constexpr std::size_t kMaximumRepeatedManifests = 16;
+constexpr std::size_t kExaminedPushCount = 64;
 
 // A station may have another payload of such a pull, from a reply or a prefetch, until it has the request.
 bool has_payload_choice(const Manifest& request) {
@@ -34,7 +35,7 @@ DownlinkSelector::DownlinkSelector(NodeContext& context, PeerTable& peers, Messa
       bypass_(bypass) {
   flows_.sent_observers.add_observer([this](const CustodyEntry& entry, Range range) {
     if (unsent_ranges_.contains(entry.id)) unsent_ranges_.edit(entry).remove_range(range);
-    if (!peers_.get_open_peers().empty() || blind_ids_.size() == kMaximumRepeatedManifests) return;
+    if (!is_sending_blind() || blind_ids_.size() == kMaximumRepeatedManifests) return;
     blind_ids_.insert(entry.id);
     manifest_timer_.arm_after(kBlindManifestInterval);
   });
@@ -49,6 +50,7 @@ DownlinkSelector::DownlinkSelector(NodeContext& context, PeerTable& peers, Messa
   schedule_.withholding_observers.add_observer([this] { offer_all_entries(); });
   bypass.change_observers.add_observer([this] { offer_all_entries(); });
   context.link_obstacles.change_observers.add_observer([this] { offer_all_entries(); });
+  context.link_obstacles.grant_observers.add_observer([this] { handle_grant_change(); });
   schedule_.order_observers.add_observer([this] {
     for (const NodeId station : list_stations()) flows_.get_flow(station).update_ranks();
   });
@@ -103,7 +105,45 @@ bool DownlinkSelector::is_usable(NodeId station) const {
   // An inhibited link would discard the ranges, which would count as sent.
   if (obstacles_.is_inhibited()) return false;
   return !schedule_.is_withheld(station) && !bypass_.is_avoided(station) &&
-         (peers_.is_open(station) || peers_.get_open_peers().empty());
+         (peers_.is_open(station) || is_sending_blind());
+}
+
+bool DownlinkSelector::is_sending_blind() const {
+  return std::ranges::none_of(peers_.get_open_peers(),
+                              [this](NodeId peer) { return obstacles_.get_pass_grant(peer).has_downlink; });
+}
+
+// The end of a file is still sent if it has been read ahead. That fills the link until the next source's data
+// arrives.
+bool DownlinkSelector::may_start_ranges(NodeId station) const {
+  return is_usable(station) && obstacles_.get_pass_grant(station).has_downlink;
+}
+
+std::vector<const CustodyEntry*> DownlinkSelector::list_waiting_pushes() const {
+  const std::vector<TransferId> ids = schedule_.list_next_pushes(kExaminedPushCount);
+  std::vector<const CustodyEntry*> pushes;
+  for (const TransferId& id : ids) {
+    const CustodyEntry& entry = *ledger_.find_entry(id);
+    IntervalSet ranges = ledger_.get_held_ranges(entry);
+    for (const auto& [peer, progress] : entry.peers) {
+      ranges -= progress.claim.ranges | progress.in_flight;
+      if (peers_.is_open(peer)) ranges -= progress.unconfirmed;
+    }
+    // The last one stands for those that are not examined.
+    if (!ranges.empty() || (ids.size() == kExaminedPushCount && id == ids.back())) pushes.push_back(&entry);
+  }
+  return pushes;
+}
+
+// A push that loses its grant in mid-file yields at once, and what was read ahead may go to another station.
+void DownlinkSelector::handle_grant_change() {
+  const std::vector<const CustodyEntry*> pushes = list_waiting_pushes();
+  for (const NodeId station : list_stations()) {
+    if (!may_start_ranges(station) && !pushes.empty() &&
+        !pushes.front()->get_progress(station).in_flight.empty())
+      flows_.get_flow(station).discard_read_ahead();
+  }
+  offer_all_entries();
 }
 
 void DownlinkSelector::offer_entry(const CustodyEntry& entry) {
@@ -128,7 +168,7 @@ void DownlinkSelector::offer_all_entries() {
 void DownlinkSelector::repeat_blind_manifests() {
   for (const TransferId& id : std::exchange(blind_ids_, {})) {
     CustodyEntry* entry = ledger_.find_entry(id);
-    if (entry == nullptr || !peers_.get_open_peers().empty()) continue;
+    if (entry == nullptr || !is_sending_blind()) continue;
     for (const NodeId station : peers_.get_blind_peers()) entry->peers[station].sent_manifest_revision = 0;
     offer_entry(*entry);
   }
@@ -149,7 +189,7 @@ const Manifest* DownlinkSelector::select_manifest(const CustodyEntry& entry, Nod
 }
 
 IntervalSet DownlinkSelector::select_ranges(const CustodyEntry& entry, NodeId station) const {
-  if (entry.direction != Direction::kPush || !is_usable(station)) return {};
+  if (entry.direction != Direction::kPush || !may_start_ranges(station)) return {};
   IntervalSet ranges = ledger_.get_held_ranges(entry) - entry.get_progress(station).claim.provisional;
   for (const auto& [peer, progress] : entry.peers) {
     ranges -= progress.claim.ranges | progress.in_flight | progress.unconfirmed;
@@ -158,7 +198,7 @@ IntervalSet DownlinkSelector::select_ranges(const CustodyEntry& entry, NodeId st
 }
 
 IntervalSet DownlinkSelector::select_fallback_ranges(const CustodyEntry& entry, NodeId station) const {
-  if (entry.direction != Direction::kPush || !is_usable(station)) return {};
+  if (entry.direction != Direction::kPush || !may_start_ranges(station)) return {};
   const bool is_merge_overdue = peers_.is_open(station) && peers_.get_state_age(station) >= kMergeTimeout;
   IntervalSet blind;
   IntervalSet cut_off;

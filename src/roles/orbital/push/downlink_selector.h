@@ -19,6 +19,9 @@ class DownlinkSelector {
   // False if the archive cannot have every byte of the push, neither from it nor from a push of the same
   // file.
   bool may_archive_have_file(const CustodyEntry& entry) const;
+  // The next pushes in send order that have ranges which are neither in custody nor under way.
+  std::vector<const CustodyEntry*> list_waiting_pushes() const;
+
   // The CustodyPolicy answers of an orbital node.
   const Manifest* select_manifest(const CustodyEntry& entry, NodeId station) const;
   IntervalSet select_ranges(const CustodyEntry& entry, NodeId station) const;
@@ -30,7 +33,10 @@ class DownlinkSelector {
   std::vector<const CustodyEntry*> list_equal_pushes(const CustodyEntry& entry) const;
   void handle_release(const CustodyEntry& entry);
   bool is_usable(NodeId station) const;
+  bool is_sending_blind() const;
+  bool may_start_ranges(NodeId station) const;
   std::vector<NodeId> list_stations() const;
+  void handle_grant_change();
   void offer_all_entries();
   void repeat_blind_manifests();
   void offer_entry(const CustodyEntry& entry);

@@ -4,6 +4,23 @@
 
 namespace obt {
 
+namespace {
+
+// Each neighbor of `self` takes the role of a station.
+ContactPlan convert_to_contacts(std::span<const Crosslink> crosslinks, NodeId self) {
+  std::vector<Contact> contacts;
+  for (const auto& [node, peer, start, end, rate] : crosslinks) {
+    if (node == self || peer == self)
+      contacts.push_back({self, node == self ? peer : node, start, end, rate, rate});
+  }
+  return {0, std::move(contacts)};
+}
+
+}  // namespace
+
+PlannedWindows::PlannedWindows(std::span<const Crosslink> crosslinks, NodeId self)
+    : PlannedWindows(convert_to_contacts(crosslinks, self), self) {}
+
 PlannedWindows::PlannedWindows(const ContactPlan& plan, NodeId self) {
   std::vector<BitRate> send_rates;
   for (const Pass& pass : group_passes(plan.list_upcoming_contacts(self, WallTime::min(), SIZE_MAX))) {

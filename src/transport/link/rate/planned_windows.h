@@ -4,6 +4,7 @@
 #include <map>
 
 #include "format/plan/contact_plan.h"
+#include "format/plan/crosslink_plan.h"
 
 namespace obt {
 
@@ -25,6 +26,7 @@ class PlannedWindows {
  public:
   PlannedWindows() = default;
   PlannedWindows(const ContactPlan& plan, NodeId self);
+  PlannedWindows(std::span<const Crosslink> crosslinks, NodeId self);
 
   std::optional<PlannedWindow> find_nearest_window(NodeId peer, WallTime time) const;
   std::vector<NodeId> list_peers_near_window(WallTime time, Duration maximum_distance) const;

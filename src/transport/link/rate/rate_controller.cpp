@@ -123,6 +123,17 @@ void RateController::set_expected_rate(MonotonicTime now, BitRate expected_rate)
   discard_measurements(now);
 }
 
+void RateController::set_rate_limit(std::optional<BitRate> limit) {
+  rate_limit_ = clamp_rate(to_bytes_per_second(limit.value_or(kMaximumRate)));
+}
+
+void RateController::restore_expected_rate(MonotonicTime now) {
+  if (state_ == RateState::kBlind || capacity_ >= expected_rate_) return;
+  state_ = RateState::kProbing;
+  step_rate(now, uncongested_capacity_ = capacity_ = expected_rate_);
+  discard_measurements(now);
+}
+
 void RateController::start_probing(MonotonicTime now) {
   state_ = RateState::kProbing;
   raise_rate(now, rate_, parameters_.startup_increase);
@@ -148,6 +159,11 @@ void RateController::handle_sample(MonotonicTime now, const PathSample& sample, 
       update_capacity();
       return regulate_queue(sample, now - sample.send_time, report_interval);
   }
+}
+
+void RateController::handle_idle_sample(MonotonicTime now, const PathSample& sample) {
+  queue_.add_sample(sample);
+  discard_measurements(now);
 }
 
 bool RateController::detect_hidden_overflow(const PathSample& sample) {

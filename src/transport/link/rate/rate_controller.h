@@ -23,15 +23,20 @@ class RateController {
   RateController(const RateController&) = delete;
   RateController& operator=(const RateController&) = delete;
 
-  BitRate get_rate() const { return to_bit_rate(rate_); }
+  BitRate get_rate() const { return to_bit_rate(std::min(rate_, rate_limit_)); }
   BitRate get_capacity() const { return to_bit_rate(capacity_); }
   PacingPolicy get_pacing_policy() const;
   MonotonicTime get_step_time() const { return step_time_; }
   void set_expected_rate(MonotonicTime now, BitRate expected_rate);
+  void set_rate_limit(std::optional<BitRate> limit);
+  void restore_expected_rate(MonotonicTime now);  // After other senders have left the bottleneck.
+  bool has_queue() const { return queue_.get_delay() > queue_.get_negligible_delay() / 2; }
   void start_probing(MonotonicTime now);
   // The reports of an overflow would then take seconds, so the rate rises only in small steps.
   void set_feedback_scarce(bool is_scarce) { is_feedback_scarce_ = is_scarce && is_space_link(); }
   void handle_sample(MonotonicTime now, const PathSample& sample, Duration report_interval);
+  // For a shared bottleneck, whose queue says nothing about the rate of a sender that has no data.
+  void handle_idle_sample(MonotonicTime now, const PathSample& sample);
   void record_send_lateness(Duration lateness) { queue_.record_send_lateness(lateness); }
   // Returns how long to pause so that the queue drains; mostly 0.
   Duration take_drain_duration(WallTime wall_time);
@@ -75,6 +80,7 @@ class RateController {
   RateState state_ = RateState::kBlind;
   double expected_rate_;
   double rate_;
+  double rate_limit_ = std::numeric_limits<double>::max();
   double capacity_;
   double uncongested_capacity_ = 0;  // capacity_ when the queue was last below its target.
   double peak_delivery_rate_ = 0;    // Since expected_rate_ last changed.

@@ -171,7 +171,12 @@ bool Connection::handle_packet(MonotonicTime now, std::uint64_t packet_number, P
     schedule_.record_traffic(now);
     receive_period_bytes_ += datagram_bytes + options_.header_bytes;
   }
-  if (!content.empty()) needs_poll_ |= layer_->handle_segment(now, content);
+  if (content.empty()) return true;
+  if (!options_.handle_relayed_segment) {
+    needs_poll_ |= layer_->handle_segment(now, content);
+  } else {
+    options_.handle_relayed_segment(content);
+  }
   return true;
 }
 
@@ -206,7 +211,11 @@ void Connection::handle_report(MonotonicTime now, const PathReport& report) {
   }
   mtu_.handle_report(report);
   if (options_.kind == LinkKind::kSpace) packet_size_.add_sample(now, *sample);
-  rate_controller_.handle_sample(now, *sample, schedule_.get_peer_interval());
+  if (options_.is_shared && !bundles_.has_outstanding_bundles()) {
+    rate_controller_.handle_idle_sample(now, *sample);
+  } else {
+    rate_controller_.handle_sample(now, *sample, schedule_.get_peer_interval());
+  }
   update_path_estimate();
 }
 
@@ -276,7 +285,7 @@ void Connection::send_frames(MonotonicTime now) {
     control_sender_.repeat_last_chunk(now + kControlRepetitionDelay);
 
   std::size_t size = write_frames(frames);
-  if (frames.report && size < content.size())
+  if (frames.report && size < content.size() && !options_.handle_relayed_segment)
     size += layer_->write_feedback_segment(now, content.subspan(size), true);
   send_feedback_packet(now, PacketKind::kFrames, size);
 }
@@ -315,6 +324,18 @@ void Connection::add_report(MonotonicTime now, LinkFrames& frames) {
       .received_count = received_packets_.get_received_count(),
       .largest_datagram_bytes = static_cast<std::uint16_t>(largest_datagram_.get_largest_bytes()),
       .next_report_milliseconds = static_cast<std::uint16_t>(schedule_.record_sent_report(now) / 1ms)};
+}
+
+void Connection::send_relayed_segment(MonotonicTime now, ByteView header, ByteView datagram) {
+  const MutableByteView content = session_.get_content_buffer();
+  const std::size_t content_size = header.size() + datagram.size();
+  if (is_muted_ || content_size > content.size()) return;
+  std::ranges::copy(datagram, std::ranges::copy(header, content.begin()).out);
+  const std::size_t packet_bytes =
+      session_.send_packet(PacketKind::kSegment, content_size) + options_.header_bytes;
+  status_.sent_bytes += packet_bytes;
+  monitor_.record_sent_packet(now, session_.get_next_packet_number() - 1, packet_bytes,
+                              pacer_.get_unused_bytes());
 }
 
 void Connection::send_close_frame(MonotonicTime now) {

@@ -24,6 +24,9 @@ struct ConnectionOptions {
   std::size_t maximum_mtu = kJumboMtu;
   double loss_fraction = 0;
   bool is_downlink = false;  // Of the direction in which this node sends.
+  bool is_shared = false;    // Other contacts may fill the bottleneck.
+  // Set on a crosslink, whose segments are relayed datagrams and not parts of bundles.
+  std::function<void(ByteView segment)> handle_relayed_segment;
 };
 
 class Connection {
@@ -44,6 +47,9 @@ class Connection {
   void set_permanent() { is_permanent_ = true; }  // Keeps it open, but lets it become dormant.
   // While it is muted, it takes no bundles and discards its feedback.
   void set_muted(bool is_muted) { is_muted_ = is_muted; }
+  void set_rate_limit(std::optional<BitRate> limit) { rate_controller_.set_rate_limit(limit); }
+  void restore_expected_rate(MonotonicTime now) { rate_controller_.restore_expected_rate(now); }
+  bool has_queue() const { return rate_controller_.has_queue(); }
   void add_control_message(ByteView message, MonotonicTime deadline);
   // Returns whether send_packets() must be called before the time that it returned.
   bool notify_bundle_ready();
@@ -56,6 +62,8 @@ class Connection {
   bool needs_poll() const { return needs_poll_; }
   MonotonicTime get_frames_time() const;
   void record_sent_datagram(MonotonicTime now, std::size_t datagram_bytes);  // Call it for each beacon.
+  // Sends at once, because the source of `datagram` has paced it. Flush the batch afterwards.
+  void send_relayed_segment(MonotonicTime now, ByteView header, ByteView datagram);
   void send_close_frame(MonotonicTime now);
   void finish_bundles();  // Delivers the incomplete bundles, and gives each outstanding one its outcome.
 

@@ -1,5 +1,5 @@
-// Finds contacts that the plan does not have. An orbital node beacons to every station once in each search
-// period, and a station only answers.
+// Finds contacts that the plan does not have. An orbital node beacons to every node of one role once in each
+// search period. A station only answers.
 #pragma once
 
 #include "transport/link/session/peer_link.h"
@@ -8,18 +8,19 @@ namespace obt {
 
 class ContactSearch {
  public:
-  ContactSearch(const LinkContext& context, std::function<void(NodeId station)> send_beacon);
+  ContactSearch(const LinkContext& context, Role peer_role, std::function<void(NodeId peer)> send_beacon);
 
  private:
-  void update_stations();
+  void update_peers();
   void send_beacons();
 
   const LinkContext& context_;
-  std::function<void(NodeId station)> send_beacon_;
+  Role peer_role_;
+  std::function<void(NodeId peer)> send_beacon_;
   Timer timer_;
-  std::int64_t next_station_index_;
-  std::size_t listed_node_count_ = 0;  // Of the cluster, when stations_ was filled.
-  std::vector<NodeId> stations_;
+  std::int64_t next_peer_index_;
+  std::size_t listed_node_count_ = 0;  // Of the cluster, when peers_ was filled.
+  std::vector<NodeId> peers_;
   Duration idle_period_{};
 };
 

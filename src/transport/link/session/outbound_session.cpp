@@ -17,9 +17,9 @@ std::size_t OutboundSession::send_packet(PacketKind kind, std::size_t content_si
   return datagram.size();
 }
 
-std::size_t OutboundSession::send_beacon(const Beacon& beacon) {
+std::size_t OutboundSession::send_beacon(std::uint8_t first_byte, const Beacon& beacon) {
   Bytes header = encode_value(BeaconHeader{id_, next_packet_number_, peer_});
-  header.insert(header.begin(), kBeaconFirstByte);
+  header.insert(header.begin(), first_byte);
   const Bytes content = encode_tagged(beacon);
   const MutableByteView datagram =
       batch_.get_next_datagram().first(header.size() + content.size() + kAuthenticationTagBytes);

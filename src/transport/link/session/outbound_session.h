@@ -19,7 +19,7 @@ class OutboundSession {
   MutableByteView get_content_buffer() const;
   // Both return the datagram's size.
   std::size_t send_packet(PacketKind kind, std::size_t content_size);
-  std::size_t send_beacon(const Beacon& beacon);
+  std::size_t send_beacon(std::uint8_t first_byte, const Beacon& beacon);
 
  private:
   SessionId id_;

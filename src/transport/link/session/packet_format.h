@@ -11,6 +11,9 @@ namespace obt {
 inline constexpr int kWireVersion = 2;
 inline constexpr std::uint8_t kBeaconNibble = 1;
 inline constexpr std::uint8_t kBeaconFirstByte = kBeaconNibble << 4 | kWireVersion;
+// A node without crosslinks discards both. It would take any orbital node that it understood for a station.
+inline constexpr std::uint8_t kCrosslinkBeaconFirstByte = 2 << 4 | kWireVersion;
+inline constexpr std::uint8_t kRelayedUplinkFirstByte = 3 << 4 | kWireVersion;
 inline constexpr std::size_t kShortHeaderBytes = 4;
 inline constexpr std::size_t kAuthenticationTagBytes = Aes256Gcm::kTagBytes;
 inline constexpr std::size_t kPacketOverheadBytes = kShortHeaderBytes + kAuthenticationTagBytes;
@@ -55,6 +58,31 @@ struct BeaconHeader {
   OBT_FIELDS(session, packet_number, receiver)
 };
 
+// Names a relayed contact on each hop. It precedes the datagram of the source or of the station.
+struct CircuitId {
+  static constexpr bool kHasFixedLayout = true;
+  NodeId source = kNoNode;
+  NodeId station = kNoNode;
+
+  auto operator<=>(const CircuitId&) const = default;
+  OBT_FIELDS(source, station)
+};
+
+// The most that a hop adds to a relayed datagram: a CircuitId, and a packet's overhead or a first byte and a
+// tag.
+inline constexpr std::size_t kRelayOverheadBytes = 27;
+
+// What both ends of a relayed contact know of its path. The rates are the lowest planned ones of its hops.
+struct RelayPath {
+  NodeId pass_holder = kNoNode;
+  BitRate downlink;
+  BitRate uplink;
+  WallTime planned_end;  // Of the pass. In the past if it is unknown.
+
+  bool operator==(const RelayPath&) const = default;
+  OBT_FIELDS(pass_holder, downlink, uplink, planned_end)
+};
+
 // In the tagged encoding. A later release announces a capability by a new field, and uses it only with a peer
 // that announces it too.
 struct Beacon {
@@ -65,8 +93,11 @@ struct Beacon {
   std::uint32_t receiving_milliseconds = 0;  // For how long the sender has accepted the receiver's packets.
   Bytes payload;
   LinkProtocol protocol = LinkProtocol::kLtp;
+  bool accepts_relayed_contacts = false;  // Stations only.
+  std::optional<RelayPath> relay_path;    // Of a relayed contact.
 
-  OBT_FIELDS(send_time, echo, is_bound, is_blind, receiving_milliseconds, payload, protocol)
+  OBT_FIELDS(send_time, echo, is_bound, is_blind, receiving_milliseconds, payload, protocol,
+             accepts_relayed_contacts, relay_path)
 };
 
 // The top two bits of a short header. All kinds but kBlindSegment authenticate the receiver's session token.

@@ -12,7 +12,8 @@ constexpr Duration kEchoRequirementDuration = 2s;
 constexpr Duration kBlindReceptionTimeout = 1s;
 constexpr Duration kMinimumBlindRoundTrip = 120ms;
 constexpr Duration kMaximumBlindRoundTrip = 800ms;
-constexpr Duration kMaximumBeaconInterval = 100ms;  // Unless the link is too slow for that.
+constexpr Duration kMaximumBeaconInterval = 100ms;    // Unless the link is too slow for that.
+constexpr Duration kCrosslinkBeaconInterval = 100ms;  // Its window can be as long as the plan.
 constexpr int kMaximumBeaconPercent = 50;
 constexpr Duration kUnheardTimeout = 2s;
 constexpr BitRate kProbeRate{8'000};  // Of the beacons in a direction that is planned at rate 0.
@@ -28,6 +29,16 @@ Duration estimate_blind_reception(const Beacon& beacon, WallTime wall_time) {
   const Duration age =
       wall_time - std::clamp(beacon.send_time, wall_time - kMaximumBlindRoundTrip / 2, wall_time);
   return beacon.receiving_milliseconds * 1ms + std::max(2 * age, kMinimumBlindRoundTrip);
+}
+
+// A source's window is always current, because the pass holder hears the station. So it starts blind.
+PathExpectation build_relayed_expectation(const RelayPath& path, bool is_source, WallTime wall_time) {
+  const BitRate downlink = std::max(path.downlink, kProbeRate);
+  const BitRate uplink = std::max(path.uplink, kProbeRate);
+  if (!is_source) return {uplink, downlink};
+  const WallTime end =
+      path.planned_end > wall_time ? std::min(path.planned_end, wall_time + 24h) : wall_time + 24h;
+  return {downlink, uplink, PlannedWindow{wall_time - 24h, end, downlink, uplink}};
 }
 
 // Uses the window at wall_time + clock_offset if no window with any peer is current at wall_time. Its times
@@ -49,7 +60,8 @@ PeerLink::PeerLink(LinkContext& context, NodeId peer, LinkKind kind)
     : context_(context),
       loop_(context.environment.loop),
       kind_(kind),
-      may_send_blind_(context.environment.cluster.get_node(context.environment.self).role == Role::kOrbital),
+      is_orbital_(context.environment.cluster.get_node(context.environment.self).role == Role::kOrbital),
+      is_crosslink_(is_orbital_ && context.environment.cluster.get_node(peer).role == Role::kOrbital),
       status_{.peer = peer},
       timer_(loop_, [this] { poll_link(); }),
       history_(context.boot_time) {}
@@ -80,6 +92,60 @@ void PeerLink::send_control_message(ByteView message, Duration maximum_delay) {
   const MonotonicTime deadline = loop_.get_time() + maximum_delay;
   connection_->add_control_message(message, deadline);
   timer_.arm_at(deadline);
+}
+
+void PeerLink::set_relay_path(NodeId next_hop, const RelayPath& path) {
+  if (relay_path_ == path && get_next_hop() == next_hop) return;
+  if (get_next_hop() != next_hop || status_.pass_holder != path.pass_holder) {
+    clear_relay_path();
+    if (connection_) close_contact(loop_.get_time());
+    outbound_.reset();
+  }
+  store_relay_path(next_hop, path);
+  schedule_poll();
+}
+
+void PeerLink::clear_relay_path() {
+  if (!relay_path_) return;
+  if (is_open()) {
+    if (connection_->is_peer_overdue()) report_lost_bundles();
+    connection_->send_close_frame(loop_.get_time());
+  }
+  if (connection_) close_contact(loop_.get_time());
+  store_relay_path(kNoNode, std::nullopt);
+  schedule_poll();
+}
+
+void PeerLink::set_pass_grant(const PassGrant& grant) {
+  if (connection_ && grant.has_downlink && !pass_grant_.has_downlink)
+    connection_->restore_expected_rate(loop_.get_time());
+  pass_grant_ = grant;
+}
+
+void PeerLink::store_relay_path(NodeId next_hop, const std::optional<RelayPath>& path) {
+  if (!relay_path_ && !path) return;
+  context_.batch.flush_datagrams();
+  relay_path_ = path;
+  status_.pass_holder = path ? path->pass_holder : kNoNode;
+  if (path) {
+    context_.next_hops[status_.peer] = next_hop;
+  } else {
+    context_.next_hops.erase(status_.peer);
+  }
+}
+
+// A station answers over the path of the beacon that may start its next contact.
+void PeerLink::adopt_relay_path(const Beacon& beacon) {
+  if (!is_orbital_) store_relay_path(beacon.relay_path.value_or(RelayPath()).pass_holder, beacon.relay_path);
+}
+
+void PeerLink::send_relayed_segment(ByteView header, ByteView datagram) {
+  if (is_open()) connection_->send_relayed_segment(loop_.get_time(), header, datagram);
+}
+
+std::size_t PeerLink::get_header_bytes() const {
+  return context_.environment.socket.get_header_bytes(get_next_hop()) +
+         (relay_path_ ? kRelayOverheadBytes : 0);
 }
 
 bool PeerLink::create_outbound_session() {
@@ -146,6 +212,12 @@ void PeerLink::handle_beacon(const BeaconHeader& header, const SessionCipher& ci
     ++context_.rejected_packets.replayed;
     return;
   }
+  const NodeId pass_holder = beacon.relay_path.value_or(RelayPath()).pass_holder;
+  // A source chooses the path itself. A station's cluster file may lack the holder.
+  if (is_orbital_ ? pass_holder != status_.pass_holder
+                  : beacon.relay_path && context_.environment.cluster.find_node(pass_holder) == nullptr)
+    return;
+  if (!inbound_) adopt_relay_path(beacon);
   if (beacon.protocol != get_protocol())
     return handle_mismatch({.kind = MismatchKind::kProtocol, .protocol = beacon.protocol});
   mismatch_monitor_.clear_mismatch();
@@ -168,6 +240,7 @@ void PeerLink::handle_beacon(const BeaconHeader& header, const SessionCipher& ci
     // Without an echo, each end could pair for ever with the session that the other has just closed.
     echo_required_until_ = now + kEchoRequirementDuration;
     close_contact(now);
+    adopt_relay_path(beacon);
     heard_token_ = cipher.get_token();
     is_beacon_requested_ = true;
     return;
@@ -177,6 +250,7 @@ void PeerLink::handle_beacon(const BeaconHeader& header, const SessionCipher& ci
   history_.record_send_time(beacon.send_time);
   if (may_send_blind_ && !is_open()) context_.station_clock.record_time(status_.peer, now, beacon.send_time);
   inbound_->is_bound |= beacon.is_bound;
+  accepts_relayed_contacts_ = beacon.accepts_relayed_contacts;
   if (!is_open()) open_contact(now, estimate_blind_reception(beacon, loop_.get_wall_time()));
   if (!beacon.payload.empty() && beacon.payload != inbound_->beacon_payload) {
     inbound_->beacon_payload = beacon.payload;
@@ -189,6 +263,7 @@ bool PeerLink::accept_session(const BeaconHeader& header, const SessionCipher& c
   // Bundles of a blind session are accepted without proof of freshness, but never displace another session.
   if (!is_beacon_fresh(beacon) && (!beacon.is_blind || connection_)) return false;
   if (inbound_) close_contact(now);
+  adopt_relay_path(beacon);
   if ((beacon.is_bound && !is_echo_current(beacon)) || !create_outbound_session()) return false;
   if (!connection_) create_connection();
   connection_->reject_packets_below(header.packet_number);
@@ -232,6 +307,7 @@ void PeerLink::handle_batch_end() {
 }
 
 PathExpectation PeerLink::build_expectation() const {
+  if (relay_path_) return build_relayed_expectation(*relay_path_, is_orbital_, loop_.get_wall_time());
   if (kind_ == LinkKind::kSpace) {
     const WallTime time = loop_.get_wall_time();
     const Duration offset = is_open() ? 0s : context_.station_clock.get_offset(loop_.get_time(), time);
@@ -244,7 +320,7 @@ PathExpectation PeerLink::build_expectation() const {
 
 void PeerLink::create_connection() {
   const ShardEnvironment& environment = context_.environment;
-  ConnectionOptions options{kind_, get_protocol(), environment.socket.get_header_bytes(status_.peer)};
+  ConnectionOptions options{kind_, get_protocol(), get_header_bytes()};
   if (kind_ == LinkKind::kSpace) {
     const std::optional<std::size_t> configured_mtu = environment.cluster.space_mtu;
     options.maximum_mtu = std::min(configured_mtu.value_or(kJumboMtu), kJumboMtu);
@@ -252,6 +328,9 @@ void PeerLink::create_connection() {
     options.blind_mtu = std::min(options.assumed_mtu, configured_mtu.value_or(kSafeMtu));
     options.is_downlink = may_send_blind_;
     options.loss_fraction = context_.space_loss_fraction;
+    options.is_shared = environment.cluster.has_crosslinks();
+    if (is_crosslink_)
+      options.handle_relayed_segment = std::bind_front(context_.handle_relayed_segment, status_.peer);
   }
   connection_ = std::make_unique<Connection>(environment, context_.client, options, build_expectation(),
                                              *outbound_, status_);
@@ -274,10 +353,10 @@ void PeerLink::close_contact(MonotonicTime now) {
   if (status_.state == ContactState::kBlind && is_window_shifted_)
     connection_->get_bundle_tracker().report_blind_loss(MonotonicTime::max());
   if (is_open()) {
-    search_start_time_ = now;
+    if (!relay_path_) search_start_time_ = now;
     beacon_payload_.clear();
   }
-  if (is_open() && kind_ == LinkKind::kSpace) {
+  if (is_open() && kind_ == LinkKind::kSpace && !relay_path_) {
     context_.space_mtu = std::min(connection_->get_mtu(), kStandardMtu);
     context_.space_loss_fraction = status_.loss_fraction;
   }
@@ -287,6 +366,7 @@ void PeerLink::close_contact(MonotonicTime now) {
   heard_token_.reset();
   status_.send_rate = status_.receive_rate = {};
   set_state(ContactState::kClosed);
+  if (!is_orbital_) store_relay_path(kNoNode, std::nullopt);
 }
 
 void PeerLink::set_state(ContactState state) {
@@ -294,15 +374,22 @@ void PeerLink::set_state(ContactState state) {
   if (std::exchange(status_.state, state) == state) return;
   if (state == ContactState::kClosed) ++status_.contact_number;
   context_.client.handle_contact_state(status_.peer, state);
+  if (context_.handle_link_change) context_.handle_link_change();
 }
 
 SilenceTolerance PeerLink::get_silence_tolerance(MonotonicTime now,
                                                  const std::optional<PlannedWindow>& window) const {
-  if (!may_send_blind_ || context_.contact_count == 1) return SilenceTolerance::kFull;
+  if (!is_orbital_ || context_.contact_count == 1) return SilenceTolerance::kFull;
   const WallTime heard_time = loop_.get_wall_time() - (now - *status_.last_heard_time);
   const bool has_ended_as_planned = window && loop_.get_wall_time() > window->end &&
                                     std::chrono::abs(heard_time - window->end) < status_.round_trip_time;
   return has_ended_as_planned ? SilenceTolerance::kNone : SilenceTolerance::kShort;
+}
+
+// The last packet heard had left the peer by the cutoff, so bundles taken after it found no link.
+void PeerLink::report_lost_bundles() {
+  connection_->get_bundle_tracker().report_lost_since(*status_.last_heard_time +
+                                                      connection_->get_report_interval());
 }
 
 void PeerLink::update_contact_state(MonotonicTime now, const std::optional<PlannedWindow>& window) {
@@ -312,10 +399,7 @@ void PeerLink::update_contact_state(MonotonicTime now, const std::optional<Plann
     connection_->keep_open_until(requested_until_);
     if (is_permanent_) connection_->set_permanent();
     if (connection_->has_peer_timed_out(get_silence_tolerance(now, window))) {
-      // The last packet heard had left the peer by the cutoff, so bundles taken after it found no link.
-      if (kind_ == LinkKind::kSpace)
-        connection_->get_bundle_tracker().report_lost_since(*status_.last_heard_time +
-                                                            connection_->get_report_interval());
+      if (kind_ == LinkKind::kSpace) report_lost_bundles();
     } else if (!connection_->has_ended(now)) {
       return;
     }
@@ -340,6 +424,7 @@ void PeerLink::poll_link() {
   update_contact_state(now, window);
   MonotonicTime poll_time = send_due_beacon(now, window);
   if (status_.state != ContactState::kClosed) {
+    connection_->set_rate_limit(pass_grant_.downlink_limit);
     connection_->set_expectation(now, expectation);
     connection_->set_muted(should_mute(now, window));
     poll_time = std::min(poll_time, connection_->send_packets(now));
@@ -353,6 +438,8 @@ void PeerLink::poll_link() {
   }
   context_.batch.flush_datagrams();
   context_.client.handle_status_change(status_.peer);
+  if (std::exchange(was_heard_, is_heard()) != is_heard() && context_.handle_link_change)
+    context_.handle_link_change();
   if (poll_time != MonotonicTime::max()) timer_.arm_at(poll_time);
 }
 
@@ -365,9 +452,7 @@ bool PeerLink::should_mute(MonotonicTime now, const std::optional<PlannedWindow>
 }
 
 Duration PeerLink::compute_beacon_interval(BitRate rate, int percent) const {
-  const std::size_t size_bytes = kBeaconOverheadBytes +
-                                 context_.environment.socket.get_header_bytes(status_.peer) +
-                                 beacon_payload_.size();
+  const std::size_t size_bytes = kBeaconOverheadBytes + get_header_bytes() + beacon_payload_.size();
   return compute_transmission_time(size_bytes * 100 / percent, rate).value_or(0s);
 }
 
@@ -395,6 +480,7 @@ std::optional<Duration> PeerLink::get_preferred_beacon_interval(
     return std::max<Duration>(20ms, compute_interval(10));
   }
   const Duration distance = window ? window->get_distance(loop_.get_wall_time()) : Duration::max();
+  if (distance <= kBeaconMargin && is_crosslink_) return kCrosslinkBeaconInterval;
   if (distance <= kBeaconMargin)
     return std::max<Duration>(distance == 0s ? 10ms : 20ms, compute_interval(50));
   if (!search_start_time_) return std::nullopt;
@@ -434,6 +520,7 @@ void PeerLink::send_beacon(MonotonicTime now) {
   is_beacon_requested_ = false;
   if (!may_transmit() || !create_outbound_session()) return;
   const std::size_t datagram_bytes = outbound_->send_beacon(
+      is_crosslink_ ? kCrosslinkBeaconFirstByte : kBeaconFirstByte,
       {.send_time = loop_.get_wall_time(),
        .echo = inbound_ ? inbound_->cipher.get_token() : heard_token_,
        .is_bound = is_open(),
@@ -442,9 +529,11 @@ void PeerLink::send_beacon(MonotonicTime now) {
            static_cast<std::uint32_t>(inbound_ ? (now - inbound_->start_time) / 1ms : 0),
        .payload =
            is_open() && inbound_->is_bound && connection_->is_peer_overdue() ? Bytes() : beacon_payload_,
-       .protocol = get_protocol()});
-  const std::size_t packet_bytes =
-      datagram_bytes + context_.environment.socket.get_header_bytes(status_.peer);
+       .protocol = get_protocol(),
+       .accepts_relayed_contacts =
+           !is_orbital_ && kind_ == LinkKind::kSpace && context_.environment.cluster.has_crosslinks(),
+       .relay_path = relay_path_});
+  const std::size_t packet_bytes = datagram_bytes + get_header_bytes();
   status_.sent_bytes += packet_bytes;
   status_.sent_feedback_bytes += packet_bytes;
   if (connection_) connection_->record_sent_datagram(now, datagram_bytes);

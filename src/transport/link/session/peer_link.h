@@ -39,6 +39,10 @@ struct LinkContext {
   std::size_t space_mtu = kStandardMtu;
   double space_loss_fraction = 0.05;
   StationClock station_clock;
+  std::map<NodeId, NodeId> next_hops;  // By the peer of each relayed contact.
+  // Both are set on an orbital node that relays. The first follows a change of state or of is_heard().
+  std::function<void()> handle_link_change;
+  std::function<void(NodeId neighbor, ByteView segment)> handle_relayed_segment;
 };
 
 class PeerLink {
@@ -63,6 +67,19 @@ class PeerLink {
   void send_control_message(ByteView message, Duration maximum_delay);
   void set_beacon_payload(Bytes payload) { beacon_payload_ = std::move(payload); }
   const LinkStatus& get_status() const { return status_; }
+  bool is_heard() const { return is_open() && inbound_->is_bound; }  // By the peer.
+  PathExpectation build_expectation() const;
+
+  // For the link of a source to a station. A change of next_hop or of the pass holder closes the contact.
+  void set_relay_path(NodeId next_hop, const RelayPath& path);
+  void clear_relay_path();
+  void set_pass_grant(const PassGrant& grant);
+  bool has_queue() const { return connection_ && connection_->has_queue(); }  // Toward the peer.
+  bool can_carry_relayed_contacts() const { return is_heard() && !relay_path_ && accepts_relayed_contacts_; }
+  bool has_outstanding_bundles() const {
+    return connection_ && connection_->get_bundle_tracker().has_outstanding_bundles();
+  }
+  void send_relayed_segment(ByteView header, ByteView datagram);  // For a crosslink.
 
  private:
   struct InboundSession {
@@ -74,7 +91,12 @@ class PeerLink {
   };
 
   bool is_open() const { return status_.state == ContactState::kOpen; }
-  bool may_transmit() const { return context_.client.may_transmit(status_.peer); }
+  NodeId get_next_hop() const { return relay_path_ ? context_.next_hops.at(status_.peer) : status_.peer; }
+  bool may_transmit() const { return context_.client.may_transmit(get_next_hop()); }
+  std::size_t get_header_bytes() const;
+  void store_relay_path(NodeId next_hop, const std::optional<RelayPath>& path);
+  void adopt_relay_path(const Beacon& beacon);
+  void report_lost_bundles();
   LinkProtocol get_protocol() const;
   bool create_outbound_session();  // False if the key ring has no key for the peer.
   bool is_echo_current(const Beacon& beacon) const;
@@ -83,7 +105,6 @@ class PeerLink {
   bool accept_session(const BeaconHeader& header, const SessionCipher& cipher, const Beacon& beacon);
   void retire_inbound_session();
 
-  PathExpectation build_expectation() const;
   BitRate get_send_rate() const { return connection_ ? status_.send_rate : build_expectation().send_rate; }
   void create_connection();
   void open_contact(MonotonicTime now, Duration peer_receiving_duration);
@@ -92,7 +113,6 @@ class PeerLink {
   void update_contact_state(MonotonicTime now, const std::optional<PlannedWindow>& window);
   void set_state(ContactState state);
 
-  bool is_heard() const { return is_open() && inbound_->is_bound; }
   bool should_mute(MonotonicTime now, const std::optional<PlannedWindow>& window) const;
   Duration compute_beacon_interval(BitRate rate,
                                    int percent) const;  // At which they take that much of the rate.
@@ -106,7 +126,13 @@ class PeerLink {
   LinkContext& context_;
   EventLoop& loop_;
   LinkKind kind_;
-  bool may_send_blind_;
+  bool is_orbital_;  // This node.
+  bool is_crosslink_;
+  bool may_send_blind_ = is_orbital_ && !is_crosslink_;
+  std::optional<RelayPath> relay_path_;
+  PassGrant pass_grant_;
+  bool accepts_relayed_contacts_ = false;  // The peer does.
+  bool was_heard_ = false;                 // At the last poll.
   LinkStatus status_;
   MismatchMonitor mismatch_monitor_{context_.environment, status_};
   Timer timer_;

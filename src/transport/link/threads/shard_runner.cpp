@@ -48,6 +48,15 @@ void ShardRunner::set_windows(const SharedWindows& windows) {
   shard_->set_windows(windows);
 }
 
+void ShardRunner::set_crosslink_windows(const SharedWindows& windows) {
+  gate_.set_crosslink_windows(windows);
+  if (relay_shard_ != nullptr) relay_shard_->set_crosslink_windows(windows);
+}
+
+void ShardRunner::set_pass_demand(const PassDemand& demand) {
+  if (relay_shard_ != nullptr) relay_shard_->set_pass_demand(demand);
+}
+
 void ShardRunner::queue_bundle(NodeId peer, std::uint64_t contact_number, QueuedBundle bundle) {
   if (shard_->get_status(peer).contact_number != contact_number) return;
   queues_.at(peer).add_bundle(std::move(bundle));
@@ -143,6 +152,10 @@ void ShardRunner::handle_beacon_payload(NodeId peer, ByteView payload) {
   deliver_data(payload.size(), [this, peer, copy = Bytes(payload.begin(), payload.end())] {
     engine_.client.handle_beacon_payload(peer, copy);
   });
+}
+
+void ShardRunner::handle_pass_grants(const PassGrants& grants) {
+  events_.add_callback([this, grants] { engine_.client.handle_pass_grants(grants); });
 }
 
 // Returns the answer to the previous call.

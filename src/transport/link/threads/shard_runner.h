@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "transport/link/link_shard.h"
+#include "transport/link/relay/relay_shard.h"
 #include "transport/link/threads/bundle_queue.h"
 #include "transport/link/threads/bundle_supplier.h"
 #include "transport/link/threads/callback_batch.h"
@@ -28,6 +29,8 @@ class ShardRunner final : private ShardClient {
   LinkShard& get_shard() { return *shard_; }
   void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size);
   void set_windows(const SharedWindows& windows);
+  void set_crosslink_windows(const SharedWindows& windows);
+  void set_pass_demand(const PassDemand& demand);
   void queue_bundle(NodeId peer, std::uint64_t contact_number, QueuedBundle bundle);
   void send_control_message(NodeId peer, std::uint64_t contact_number, Bytes message, Duration maximum_delay);
 
@@ -46,6 +49,7 @@ class ShardRunner final : private ShardClient {
   void handle_partial_bundle(NodeId peer, const PartialBundle& bundle) override;
   void handle_control_message(NodeId peer, ByteView message) override;
   void handle_beacon_payload(NodeId peer, ByteView payload) override;
+  void handle_pass_grants(const PassGrants& grants) override;
   bool has_transfers() const override;
   bool is_overloaded() const override;
   void handle_status_change(NodeId peer) override;
@@ -61,6 +65,7 @@ class ShardRunner final : private ShardClient {
   mutable CallbackBatch events_;
   std::unordered_map<NodeId, BundleQueue> queues_;  // Of the contacts that are blind or open.
   std::unique_ptr<LinkShard> shard_;
+  RelayShard* relay_shard_ = dynamic_cast<RelayShard*>(shard_.get());  // Null if the node does not relay.
 
   mutable std::mutex status_mutex_;  // Guards the remaining members.
   std::unordered_map<NodeId, LinkStatus> statuses_;

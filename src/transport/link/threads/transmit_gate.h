@@ -14,6 +14,7 @@ class TransmitGate final : public DatagramSocket {
       : devices_(devices), self_(self), is_inhibited_(is_inhibited) {}
 
   void set_windows(SharedWindows windows) { windows_ = std::move(windows); }
+  void set_crosslink_windows(SharedWindows windows) { crosslink_windows_ = std::move(windows); }
   bool may_transmit(NodeId peer) const;
 
   void send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) override {
@@ -28,6 +29,7 @@ class TransmitGate final : public DatagramSocket {
   NodeId self_;
   const std::atomic<bool>& is_inhibited_;
   SharedWindows windows_ = std::make_shared<PlannedWindows>();
+  SharedWindows crosslink_windows_ = windows_;
 };
 
 }  // namespace obt

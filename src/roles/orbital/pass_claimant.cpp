@@ -1,0 +1,42 @@
+#include "roles/orbital/pass_claimant.h"
+
+namespace obt {
+namespace {
+
+constexpr Duration kBusyDemandInterval = 20ms;  // The next source must learn soon that the backlog has ended.
+constexpr Duration kIdleDemandInterval = 100ms;
+
+// A transfer waits for its predecessors, so the claim has the most urgent values among `entries`.
+std::optional<PassClaim> compute_claim(const std::vector<const CustodyEntry*>& entries, WallTime now) {
+  if (entries.empty()) return std::nullopt;
+  PassClaim claim{.priority = INT32_MIN, .submission_time = WallTime::max()};
+  for (const CustodyEntry* entry : entries)
+    claim.priority = std::max(claim.priority, entry->manifest->priority);
+  for (const CustodyEntry* entry : entries) {
+    claim.is_admitted |= entry->is_admitted;
+    if (entry->manifest->priority < claim.priority) continue;
+    claim.submission_time = std::min(claim.submission_time, get_creation_time(entry->id));
+    if (const std::optional<WallTime>& deadline = entry->manifest->deadline; deadline > now)
+      claim.deadline = std::min(*deadline, claim.deadline.value_or(*deadline));
+  }
+  return claim;
+}
+
+}  // namespace
+
+PassClaimant::PassClaimant(CustodyAgent& agent, const DownlinkSelector& downlink, const PullPlanner& pulls)
+    : agent_(agent), downlink_(downlink), pulls_(pulls) {
+  if (agent_.context.cluster.has_crosslinks()) update_timer_.arm_after(0s);
+}
+
+void PassClaimant::update_demand() {
+  const WallTime now = agent_.get_wall_time();
+  const PassDemand demand{compute_claim(downlink_.list_waiting_pushes(), now),
+                          compute_claim(pulls_.list_waiting_pulls(), now),
+                          !agent_.ledger.get_entries().empty()};
+  if (std::exchange(demand_, demand) != demand) agent_.link->set_pass_demand(demand);
+  const bool is_busy = demand.has_transfers && !agent_.peers.get_open_peers().empty();
+  update_timer_.arm_after(is_busy ? kBusyDemandInterval : kIdleDemandInterval);
+}
+
+}  // namespace obt

@@ -1,0 +1,24 @@
+// In a fleet with crosslinks, tells the link layer what this node asks of the passes that it shares.
+#pragma once
+
+#include "custody/ledger/custody_agent.h"
+#include "roles/orbital/pull/pull_planner.h"
+#include "roles/orbital/push/downlink_selector.h"
+
+namespace obt {
+
+class PassClaimant {
+ public:
+  PassClaimant(CustodyAgent& agent, const DownlinkSelector& downlink, const PullPlanner& pulls);
+
+ private:
+  void update_demand();
+
+  CustodyAgent& agent_;
+  const DownlinkSelector& downlink_;
+  const PullPlanner& pulls_;
+  PassDemand demand_;
+  Timer update_timer_{agent_.context.loop, [this] { update_demand(); }};
+};
+
+}  // namespace obt

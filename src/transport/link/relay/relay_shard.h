@@ -1,0 +1,19 @@
+// The links of an orbital node in a fleet with crosslinks (docs/crosslinks.md).
+//
+// The client sees only contacts with stations, some of which are relayed. Crosslinks end here, and other
+// nodes' datagrams are forwarded at once, so the node stores none of them.
+#pragma once
+
+#include "transport/link/link_shard.h"
+
+namespace obt {
+
+class RelayShard : public LinkShard {
+ public:
+  virtual void set_crosslink_windows(SharedWindows windows) = 0;
+  virtual void set_pass_demand(const PassDemand& demand) = 0;
+};
+
+std::unique_ptr<RelayShard> create_relay_shard(const ShardEnvironment& environment, ShardClient& client);
+
+}  // namespace obt
