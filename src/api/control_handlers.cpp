@@ -5,6 +5,7 @@
 
 #include "api/handlers.h"
 #include "format/plan/plan_limits.h"
+#include "roles/gateway/pull/removed_node_restores.h"
 
 namespace obt {
 namespace {
@@ -27,10 +28,22 @@ std::uint64_t submit_plan(NodeRuntime& node, const SharedPlan& plan) {
               node.get_self().name);
 }
 
+std::optional<TransferStatus> abandon_unlisted_restore(const ApiCall& call) {
+  const TransferId id = parse_transfer_id(call.id_text);
+  if (call.node.get_self().role != Role::kArchive || call.node.get_catalog().read_status(id))
+    return std::nullopt;
+  call.wait_until_caught_up();
+  return abandon_restore_of_removed_node(*call.node.get_archive().get_object_store(),
+                                         call.node.read_cluster(std::identity()), {id, call.token.name},
+                                         call.get_snapshot().time);
+}
+
 }  // namespace
 
 HttpResponse abandon_transfer(const ApiCall& call) {
   const bool targets_predecessors = get_boolean_parameter(call.query, "predecessors");
+  if (const auto status = targets_predecessors ? std::nullopt : abandon_unlisted_restore(call))
+    return make_json_response(describe_transfer(*status, call.get_name_lookup(), call.token));
   if (call.get_transfer().is_missing && !targets_predecessors) {
     call.check_gateway_releases();
     // A file that has returned meanwhile must not be deleted.

@@ -25,20 +25,15 @@ def claimed_file(cluster):
     return file, pull
 
 
-@pytest.mark.xfail(strict=True, reason="a removed node looks like one that only another gateway knows yet")
-def test_pull_of_a_removed_node_blocks_no_deletion(cluster, claimed_file):
-    cluster.run_command("archive-1", "rm", claimed_file[0]["id"])
-
-
-def test_remedy_ends_the_pull_of_a_removed_node(cluster, claimed_file):
+def test_abandonment_ends_the_pull_of_a_removed_node(cluster, claimed_file):
     file, pull = claimed_file
-    assert (
-        "add that node again" in cluster.run_command("archive-1", "rm", file["id"], expected_status=1).stderr
-    )
+    # Another gateway may serve the node, so the claim holds until an operator ends it.
+    message = cluster.run_command("archive-1", "rm", file["id"], expected_status=1).stderr
+    assert f"pull {pull['id']} still reads" in message
+    replies = [cluster.run_json("archive-1", "abandon", pull["id"]) for _ in range(2)]
+    assert replies[0] == replies[1]
+    assert replies[0]["state"] == "abandoned"
+    cluster.run_command("archive-1", "rm", file["id"])
     cluster.configure_nodes(GROUND_NODES | {"sat-01": 1})
     cluster.start_nodes(*GROUND_NODES)
-    cluster.run_command("archive-1", "decommission", "sat-01")
-    wait_until(lambda: cluster.get_status(pull))
-    cluster.run_command("archive-1", "abandon", pull["id"])
-    wait_until(lambda: cluster.get_status(pull)["state"] == "abandoned")
-    cluster.run_command("archive-1", "rm", file["id"])
+    wait_until(lambda: cluster.get_status(pull).get("state") == "abandoned")

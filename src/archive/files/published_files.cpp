@@ -464,12 +464,8 @@ void PublishedFiles::require_unpulled_files(std::span<const TransferStatus> file
   for (const TransferStatus& file : files) {
     if (is_pulled(file, pulled_files)) {
       const TransferId& pull_id = pulled_files.at(file.content->sha256);
-      throw Error(
-          ErrorCode::kAlreadyExists, "pull {} still reads {}: wait for it, or abandon it{}",
-          to_string(pull_id), file.path,
-          catalog_.find_status(pull_id)
-              ? ""
-              : "; if cluster.toml lacks its orbital node, first add that node again, and decommission it");
+      throw Error(ErrorCode::kAlreadyExists, "pull {} still reads {}: wait for it, or abandon it",
+                  to_string(pull_id), file.path);
     }
   }
 }
