@@ -65,3 +65,5 @@ that fitted after 10 s. If `prune` then frees less than the first file needs, th
 `test_gateway_reports_a_shared_disk_that_is_too_full_for_a_payload`. Also `StagingSpaceTest.SuccessorLeavesTheSpaceThatItsPredecessorNeeds` and `InterruptedStagingTest`.
 `test_file_that_exceeds_a_shared_disk_blocks_only_its_stream` guards the other streams. No test forces the order of events that the six streams need.
 `test_backlog_that_fits_leaves_the_space_for_its_first_file` shows the backlog that fitted, and is expected to fail. With the last two fixes, the first test passed 90 runs in a row on a loaded machine.
+
+**Closed after 0.4.0** by [space reservations](../space-reservations.md), which replace `BacklogLimiter`, its timeout and the serial staging. The test that was expected to fail passes.

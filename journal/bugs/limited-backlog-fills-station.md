@@ -19,3 +19,5 @@ satellite bypasses the station and sends acknowledged ranges again, which breaks
 other streams wait. No fix was tried, and two tests of `test_limited_backlog.py` are expected to fail. Without the limit, that backlog fills the disk, which stops every stream and which `prune` may not cure.
 
 **Test.** `test_backlog_that_exceeds_a_shared_disk_does_not_fill_a_small_station` and `test_station_that_holds_second_copies_does_not_end_the_backlog_limit`.
+
+**Closed after 0.4.0** by the pause of [space reservations](../space-reservations.md). Both tests that were expected to fail pass. The small station now keeps its backlog in orbit.

@@ -1,6 +1,6 @@
 # `prune` failed in a full store after a restart
 
-Found by the `operator` tester, a model. It is **open after `obt archive accept`**.
+Found by the `operator` tester, a model.
 
 **How it showed.** The store filled between a batch's intent and its commit, and the gateway restarted. Or it filled just after `obt archive accept`. `prune` then
 exited with 1, so the store stayed full.
@@ -19,3 +19,6 @@ wrong. `test_full_store_with_an_unfinished_batch_serves_ls_and_get` is expected 
 **Cost.** None.
 
 **Tests.** `test_prune_frees_a_store_that_is_too_full_to_finish_a_batch` and `RestatementTest.SharedFileCountsOnceForRetention`.
+
+**Closed after 0.4.0** by the reserve of [space reservations](../space-reservations.md): catching up now has the space for its records. The two tests modelled a store that refuses every write whatever is deleted;
+they now model one with a capacity, and pass.

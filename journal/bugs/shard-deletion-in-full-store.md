@@ -17,3 +17,5 @@ A base that a node claims during an unrecorded sweep may be deleted, which that 
 
 **Tests.** `test_deletion_frees_a_full_store` and `test_deletion_in_a_store_that_stays_full_is_listed` in `tests/system/test_shard_faults.py`; `tests/archive/shards/shard_disk_test.cpp`.
 `test_deletion_in_a_full_store_survives_a_disk_loss` is expected to fail.
+
+**Closed after 0.4.0** by the reserve of [space reservations](../space-reservations.md). The deletion is recorded first, and the journal keeps none; a gateway moves those of 0.4.0 to the store when it starts.

@@ -35,5 +35,5 @@ So a gateway now compares each log with its own disk before it serves, which cos
 That needs a probe to adopt a new epoch even if the store is too full for its test write.
 A gateway that was only paused has nothing to wait for, and showed it in 1 of 4 runs: that restore is still unnoticed.
 
-**Open.** In a full store, `rm` of both equal pushes fails, because the first deletion frees nothing for its record. Before the fix it removed the file at once, which was the worse bug.
-No fix was tried. `test_rm_of_both_equal_pushes_frees_a_full_store` is expected to fail.
+**Closed by the [reserve](../space-reservations.md).** In a full store, `rm` of both equal pushes failed, because the first deletion frees nothing for its record. Before the fix it removed the file at once, which was the worse bug.
+The test is `test_rm_of_both_equal_pushes_frees_a_full_store`.

@@ -1,6 +1,6 @@
 # The bases of unpublished checkpoints deadlock a small store
 
-**Open.** Found by the `staging` tester, a model, with a backlog of deltas under `prune --keep 1`, and no fault.
+**Closed for directory stores, open on S3.** Found by the `staging` tester, a model, with a backlog of deltas under `prune --keep 1`, and no fault.
 
 **How it shows.** The store has its own disk, and about one checkpoint of free space. It fills with the bases of checkpoints that are not visible yet. No visible copy
 fits, and `prune` deletes nothing. The remedy is more space.
@@ -16,3 +16,6 @@ A base is never discarded, because another gateway may rely on it.
 [backlogs two to three times slower](backlog-fills-shared-disk.md) there. The second row needs reservations that gateways share.
 
 **Test.** `DedicatedStoreStagingTest.KnownIssueSuccessorRetainsNoBaseBeforeItsPredecessorIsStaged` shows a successor's base that blocks the first file. No test covers two gateways.
+
+**The fix, after 0.4.0.** A base stays in staging until its file and the predecessors are staged; see [space reservations](../space-reservations.md). Neither cause then needs a reservation.
+The tests are `InterruptedStagingTest` and the two gateways of `test_random_backlogs.py`.

@@ -48,7 +48,9 @@ void ApiCall::wait_until_caught_up(bool ends_if_store_is_full) const {
     // truncated, or that another push has replaced.
     if (ends_if_store_is_full && snapshot.is_store_full && read_epoch_number(*node.open_file_store()) == 0)
       return;
-    if (!snapshot.store_error.empty()) throw Error(ErrorCode::kUnavailable, "{}", snapshot.store_error);
+    // In a full store, catching up continues in the reserve.
+    if (!snapshot.store_error.empty() && (!snapshot.is_store_full || elapsed >= kCatchUpTimeout))
+      throw Error(ErrorCode::kUnavailable, "{}", snapshot.store_error);
     if (elapsed >= kCatchUpTimeout) {
       throw Error(ErrorCode::kUnavailable, "node {} is still reading the archive's records",
                   node.get_self().name);

@@ -4,7 +4,6 @@
 #include "api/upload_permit.h"
 #include "archive/shards/shard_recompression.h"
 #include "format/manifest/restore_path.h"
-#include "roles/gateway/pull/deferred_shard_deletions.h"
 #include "roles/gateway/pull/shard_collector.h"
 
 namespace obt {
@@ -65,13 +64,6 @@ ShardUsage read_shard_usage(const ApiCall& call) {
   return get_usage();
 }
 
-void defer_deletion(const ApiCall& call, const std::string& name, const Retirement& deletion) {
-  call.node.call_engine<bool>([&](Engine& engine, const auto& callback) {
-    engine.get_deferred_shard_deletions().add_deletion(name, deletion);
-    engine.commit_changes(std::bind_front(callback, true));
-  });
-}
-
 HttpResponse verify_shard(const ApiCall& call) {
   const ShardEntry shard = get_named_shard(call);
   if (!is_shard_intact(get_store(call), shard))
@@ -86,10 +78,7 @@ HttpResponse list_deleted_shards(const ApiCall& call) {
   std::vector<ShardEntry> shards;
   std::vector<WallTime> deletion_times;
   ObjectStore& store = get_store(call);
-  std::map<std::string, Retirement> deferred_deletions;
-  call.node.run_on_engine(
-      [&](Engine& engine) { deferred_deletions = engine.get_deferred_shard_deletions().get_deletions(); });
-  for (Retirement& deletion : list_shard_deletions(store, std::move(deferred_deletions))) {
+  for (Retirement& deletion : list_shard_deletions(store)) {
     for (ShardEntry& shard : deletion.entries) {
       if (!shard.object.starts_with(prefix) || (!object.empty() && shard.object != object)) continue;
       shards.push_back(std::move(shard));
@@ -153,9 +142,8 @@ HttpResponse delete_shard(const ApiCall& call) {
     throw Error(ErrorCode::kAlreadyExists, "pull {} has yet to read shard '{}': wait for it, or abandon it",
                 to_string(pulls.at(shard.object)), shard.object);
   }
-  delete_shards(
-      get_store(call), {&shard, 1}, std::chrono::system_clock::now(), [&] { return read_shard_usage(call); },
-      std::bind_front(defer_deletion, std::cref(call)));
+  delete_shards(get_store(call), {&shard, 1}, std::chrono::system_clock::now(),
+                [&] { return read_shard_usage(call); });
   return make_json_response(describe_shard(shard));
 }
 
@@ -178,10 +166,9 @@ HttpResponse prune_shards(const ApiCall& call) {
   std::erase_if(shards, [&](const ShardEntry& shard) { return pulls.contains(shard.object); });
   for (std::size_t index = 0; !is_dry_run && index < shards.size(); index += kShardsPerDeletion) {
     if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
-    delete_shards(
-        get_store(call),
-        std::span(shards).subspan(index, std::min(kShardsPerDeletion, shards.size() - index)), time,
-        [&] { return read_shard_usage(call); }, std::bind_front(defer_deletion, std::cref(call)));
+    delete_shards(get_store(call),
+                  std::span(shards).subspan(index, std::min(kShardsPerDeletion, shards.size() - index)), time,
+                  [&] { return read_shard_usage(call); });
   }
   std::uint64_t size_bytes = 0;
   for (const ShardEntry& shard : shards) size_bytes += shard.content.size_bytes;

@@ -1,5 +1,6 @@
 """A MinIO server on loopback, and a proxy in front of it that misbehaves as S3 services can."""
 
+import contextlib
 import http.client
 import itertools
 import os
@@ -145,3 +146,27 @@ class FaultyProxy(ThreadingHTTPServer):
     def server_close(self):
         self.shutdown()
         super().server_close()
+
+
+def create_full_store_interceptor(store_directory):
+    """Returns an intercept_request() that refuses each write for which no deletion has freed the space."""
+
+    def count_blocks(size_bytes):
+        return -(-size_bytes // 4096)
+
+    def count_used_blocks():
+        block_count = 0
+        for directory, _, names in os.walk(store_directory):
+            for name in names:
+                with contextlib.suppress(FileNotFoundError):
+                    block_count += count_blocks(os.path.getsize(os.path.join(directory, name)))
+        return block_count
+
+    capacity_blocks = count_used_blocks()
+
+    def refuse_write(request, body):
+        if request.command == "PUT" and count_used_blocks() + count_blocks(len(body)) > capacity_blocks:
+            return request.create_response(507, "<Error><Code>XMinioStorageFull</Code></Error>")
+        return None
+
+    return refuse_write

@@ -77,9 +77,7 @@ def test_orbital_node_delivers_and_frees_its_push_on_a_full_disk(mount_disk, fle
     [
         (True, 0),
         (False, MEBIBYTE),  # As 0.3.0 leaves it.
-        pytest.param(
-            False, 0, marks=pytest.mark.xfail(strict=True, reason="0.3.0 has spent its only reserve")
-        ),
+        (False, 0),  # 0.3.0 has spent its only reserve.
     ],
 )
 def test_gateway_prunes_after_a_restart_on_a_full_disk(
@@ -101,6 +99,7 @@ def test_gateway_prunes_after_a_restart_on_a_full_disk(
         os.truncate(disk / "node" / "journal" / "reserve", journal_reserve_bytes)
         if not has_catalog_reserve:
             (disk / "node" / "catalog.reserve").unlink()
+            shutil.rmtree(disk / "store" / "reserve")
         fill_disk(disk)
         cluster.start_nodes("archive-1")
         cluster.run_command("archive-1", "prune", "--keep", 1)
@@ -305,7 +304,7 @@ def test_backlog_leaves_the_space_that_a_late_prune_frees(mount_disk, fleet, tmp
     fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "old", 40 * MEBIBYTE), stream="s"))
     fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "kept", MEBIBYTE), stream="s"))
     blocked = push_blocked_backlog(fleet, tmp_path)
-    time.sleep(15)  # It exceeds BacklogLimiter's kStallTimeout.
+    time.sleep(15)  # No timeout may admit the backlog meanwhile.
     fleet.run_command("archive-1", "prune", "--keep", 1)
     fleet.wait_for_file(blocked)
 
@@ -348,9 +347,6 @@ def test_backlog_of_a_stalled_stream_leaves_the_space_for_its_first_file(mount_d
     fleet.run_command("sat-01", "wait", blocked["id"], "--timeout", 10)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a stalled stream's backlog is admitted if it fits"
-)
 def test_backlog_that_fits_leaves_the_space_for_its_first_file(mount_disk, fleet, tmp_path):
     mount_shared_disk(mount_disk, fleet, 120)
     fleet.start_nodes(*fleet.nodes)
@@ -363,6 +359,10 @@ def test_backlog_that_fits_leaves_the_space_for_its_first_file(mount_disk, fleet
     fleet.run_command("sat-01", "wait", blocked["id"], "--timeout", 10)
 
 
+def is_paused_in_orbit(fleet, transfer):
+    return "the archive has no space for it" in fleet.get_status(transfer, "sat-01")["reason"]
+
+
 def test_file_that_exceeds_a_shared_disk_blocks_only_its_stream(mount_disk, fleet, tmp_path):
     mount_shared_disk(mount_disk, fleet, 100)
     text = fleet.cluster_file.read_text()
@@ -373,7 +373,7 @@ def test_file_that_exceeds_a_shared_disk_blocks_only_its_stream(mount_disk, flee
     wait_until(lambda: "publication_blocked" in fleet.list_problem_kinds())
     for _ in range(8):  # They exceed the station's storage.
         successor = push_path(fleet, write_random_file(tmp_path / "file", 4 * MEBIBYTE), stream="blocked")
-    wait_until(lambda: fleet.get_status(successor, "sat-01")["custody_bytes"] == 4 * MEBIBYTE)
+    wait_until(lambda: is_paused_in_orbit(fleet, successor))
     transfers = [push_path(fleet, write_random_file(tmp_path / "file", MEBIBYTE)) for _ in range(4)]
     fleet.wait_for_file(transfers[-1])
     fleet.run_command("archive-1", "abandon", oversized["id"])
@@ -392,8 +392,8 @@ def test_backlog_that_exceeds_a_shared_disk_does_not_fill_a_small_station(mount_
     push_path(fleet, tmp_path / "oversized", stream="blocked")
     wait_until(lambda: "publication_blocked" in fleet.list_problem_kinds())
     successor = push_path(fleet, write_random_file(tmp_path / "file", 260 * MEBIBYTE), stream="blocked")
-    # The station alone cannot hold that much.
-    wait_until(lambda: fleet.get_status(successor, "sat-01")["custody_bytes"] > 30 * MEBIBYTE, 60)
+    wait_until(lambda: is_paused_in_orbit(fleet, successor))
+    assert fleet.run_json("gs-01", "status")["storage"]["used_bytes"] <= 16_000_000
     fleet.kill_nodes("sat-01")
     path = write_random_file(tmp_path / "other", 10 * MEBIBYTE)
     transfer = fleet.run_json("sat-02", "push", path, "--stream", "other")

@@ -6,7 +6,7 @@ import tomllib
 
 import pytest
 from command_support import open_connection, push_path, send_request, write_random_file
-from lab_support import find_free_port, wait_until
+from lab_support import OLD_OBT, find_free_port, wait_until
 from plain_cluster import PlainCluster
 from test_full_disks import MEBIBYTE, fleet, mount_disk, mount_shared_disk, push_blocked_backlog  # noqa: F401
 
@@ -48,7 +48,6 @@ def create_rejected_backlog(fleet):
     wait_until(lambda: fleet.get_status(successor, "sat-01")["custody_bytes"] == 5 * MEBIBYTE)
 
 
-@pytest.mark.xfail(strict=True, reason="the station looks failed, because it forwards nothing")
 def test_satellite_does_not_send_a_rejected_backlog_again(shared_disk_fleet):
     create_rejected_backlog(shared_disk_fleet)
     shared_disk_fleet.start_nodes("gs-02")
@@ -59,7 +58,6 @@ def test_satellite_does_not_send_a_rejected_backlog_again(shared_disk_fleet):
         time.sleep(0.5)
 
 
-@pytest.mark.xfail(strict=True, reason="the station retries the rejected ranges")
 def test_rejected_backlog_leaves_a_thin_backhaul_to_other_streams(shared_disk_fleet, tmp_path):
     cluster = shared_disk_fleet
     with PlainCluster(tmp_path, rate_mbps=50) as links:
@@ -91,7 +89,7 @@ def test_station_that_holds_second_copies_does_not_end_the_backlog_limit(
         fleet.start_nodes("gs-02")
         blocked = push_blocked_backlog(fleet, tmp_path)
         wait_until(lambda: fleet.run_json("gs-02", "status")["storage"]["used_bytes"] > 12 * 10**6)
-        time.sleep(11)  # It exceeds BacklogLimiter's kStallTimeout.
+        time.sleep(11)  # No timeout may admit the backlog meanwhile.
         if has_own_traffic:
             fleet.start_nodes("sat-02")
             path = write_random_file(tmp_path / "other", 4 * MEBIBYTE)
@@ -99,3 +97,44 @@ def test_station_that_holds_second_copies_does_not_end_the_backlog_limit(
         time.sleep(6)
         fleet.run_command("archive-1", "prune", "--keep", 1)
         wait_until(lambda: fleet.get_status(blocked)["state"] == "visible")
+
+
+def test_station_that_a_paused_backlog_has_filled_forwards_other_streams(mount_disk, fleet, tmp_path):
+    mount_shared_disk(mount_disk, fleet, 100)
+    text = fleet.cluster_file.read_text()
+    fleet.cluster_file.write_text(text.replace("id = 11\n", 'id = 11\nstorage_bytes = "20MB"\n'))
+    fleet.start_nodes("sat-01", "gs-01")
+    (tmp_path / "oversized").write_bytes(bytes(120 * MEBIBYTE))
+    oversized = push_path(fleet, tmp_path / "oversized", stream="blocked")
+    successor = push_path(fleet, write_random_file(tmp_path / "file", 30 * MEBIBYTE), stream="blocked")
+    wait_until(lambda: fleet.get_status(successor, "sat-01")["reason_code"] == "waiting_for_station_storage")
+    fleet.start_nodes("archive-1")
+    fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "file", 8 * MEBIBYTE)))
+    for node in ("sat-01", "archive-1"):
+        wait_until(lambda node=node: "No space left" in fleet.get_status(oversized, node)["reason"])
+    fleet.run_command("archive-1", "abandon", oversized["id"])
+    fleet.wait_for_file(successor)
+    wait_until(lambda: "publication_blocked" not in fleet.list_problem_kinds())
+
+
+@pytest.mark.skipif(not OLD_OBT.exists(), reason="`make old-release` has not run")
+@pytest.mark.parametrize("old_nodes", [["sat-01"], ["sat-01", "gs-01"]])
+def test_nodes_of_the_old_release_deliver_a_paused_backlog(mount_disk, fleet, tmp_path, old_nodes):
+    mount_shared_disk(mount_disk, fleet, 150)
+    text = fleet.cluster_file.read_text()
+    fleet.cluster_file.write_text(text.replace("id = 11\n", 'id = 11\nstorage_bytes = "20MB"\n'))
+    fleet.start_nodes(*(set(fleet.nodes) - set(old_nodes)))
+    for node in old_nodes:
+        fleet.processes[node] = fleet.start_command(node, "serve", binary=OLD_OBT, stdout=None)
+        wait_until(lambda node=node: fleet.is_serving(node))
+    filler = write_random_file(fleet.directory / "disk/filler", 80 * MEBIBYTE)
+    (tmp_path / "compressible").write_bytes(bytes(60 * MEBIBYTE))
+    push_path(fleet, tmp_path / "compressible", stream="blocked")
+    wait_until(lambda: "publication_blocked" in fleet.list_problem_kinds())
+    for _ in range(8):  # They exceed the station's storage.
+        successor = push_path(fleet, write_random_file(tmp_path / "file", 4 * MEBIBYTE), stream="blocked")
+    wait_until(lambda: fleet.run_json("gs-01", "status")["storage"]["used_bytes"] > 14_000_000)
+    if "gs-01" not in old_nodes:
+        fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "file", 8 * MEBIBYTE)))
+    filler.unlink()
+    fleet.wait_for_file(successor)

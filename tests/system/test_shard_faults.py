@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 from archive_cluster import ArchiveCluster, remove_path
 from command_support import write_random_file
-from lab_support import wait_until
-from s3_support import FaultyProxy, send_request
+from lab_support import OLD_OBT, wait_until
+from s3_support import FaultyProxy, create_full_store_interceptor, send_request
 from shard_support import (
     INLINE_BYTES,
     LARGE_BYTES,
@@ -127,8 +127,7 @@ def test_pull_whose_ticket_is_late_gets_content_that_exists(proxy, cluster):
     assert receive_pull(cluster, pull) == content
 
 
-@pytest.mark.parametrize("stays_full", [False, True])
-def test_deletion_frees_a_full_store(proxy, cluster, stays_full):
+def test_deletion_frees_a_full_store(proxy, cluster):
     expected_shards = {"kept": put_shard(cluster, "kept")}
     put_shard(cluster, "set/shared", content=expected_shards["kept"])
     put_shard(cluster, "set/small", INLINE_BYTES)
@@ -139,7 +138,7 @@ def test_deletion_frees_a_full_store(proxy, cluster, stays_full):
     ]
 
     def refuse_write(request, body):
-        if request.command == "PUT" and (stays_full or len(list_payloads(cluster.store)) > 2):
+        if request.command == "PUT" and len(list_payloads(cluster.store)) > 2:
             return request.create_response(507, "<Error><Code>XMinioStorageFull</Code></Error>")
         return None
 
@@ -153,39 +152,53 @@ def test_deletion_frees_a_full_store(proxy, cluster, stays_full):
     assert receive_pull(cluster, pull) == pulled_content
 
 
-@pytest.mark.parametrize("is_restarted", [False, True])
-def test_deletion_in_a_store_that_stays_full_is_listed(proxy, cluster, is_restarted):
+def refuse_every_write(request, body):
+    if request.command == "PUT":
+        return request.create_response(507, "<Error><Code>XMinioStorageFull</Code></Error>")
+    return None
+
+
+def test_deletion_that_the_store_cannot_record_frees_its_space_and_fails(proxy, cluster):
     put_shard(cluster, "shard")
     wait_for_collection(cluster)
-    proxy.intercept_request = lambda request, body: (
-        request.create_response(507, "<Error><Code>XMinioStorageFull</Code></Error>")
-        if request.command == "PUT"
-        else None
-    )
+    proxy.intercept_request = refuse_every_write
+    result = cluster.run_command("archive-2", "rm", "shards/shard", expected_status=1)
+    assert "too full to record the deletion" in result.stderr
+    assert not list_payloads(cluster.store)
+
+
+def test_deletion_in_a_full_store_survives_a_disk_loss(proxy, cluster):
+    put_shard(cluster, "shard", INLINE_BYTES)
+    cluster.run_command(
+        "archive-2", "pull", "shard", "--stream", "s", "--to", "sat-01"
+    )  # It keeps the content.
+    wait_for_collection(cluster)
+    proxy.intercept_request = create_full_store_interceptor(cluster.store)
     cluster.run_command("archive-2", "rm", "shards/shard")
-    if is_restarted:
-        cluster.kill_nodes("archive-2")
-        cluster.start_nodes("archive-2")
-    proxy.intercept_request = lambda request, body: None
+    cluster.wipe_node("archive-2")
+    cluster.start_nodes("archive-2")
     assert len(cluster.run_json("archive-2", "shards", "--deleted")["shards"]) == 1
-    wait_until(lambda: len(cluster.run_json("archive-1", "shards", "--deleted")["shards"]) == 1)
     assert len(list_version_records(cluster.store, "shard", ".deleted")) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="only the gateway's disk has a deletion that a full store rejects")
-def test_deletion_in_a_full_store_survives_a_disk_loss(proxy, cluster):
+@pytest.mark.skipif(not OLD_OBT.exists(), reason="`make old-release` has not run")
+def test_upgrade_records_a_deletion_that_the_old_release_has_deferred(proxy, cluster):
+    cluster.kill_nodes(*cluster.processes)
+    for path in (cluster.store, cluster.directory / "data"):
+        remove_path(path)
+    cluster.remove_archive_id()
+    cluster.run_tool("archive", "format", binary=OLD_OBT)
+    for node in ("archive-1", "archive-2"):
+        cluster.processes[node] = cluster.start_command(node, "serve", binary=OLD_OBT, stdout=None)
+        wait_until(lambda node=node: cluster.is_serving(node))
     put_shard(cluster, "shard")
     wait_for_collection(cluster)
-    proxy.intercept_request = lambda request, body: (
-        request.create_response(507, "<Error><Code>XMinioStorageFull</Code></Error>")
-        if request.command == "PUT"
-        else None
-    )
+    proxy.intercept_request = refuse_every_write
     cluster.run_command("archive-2", "rm", "shards/shard")
-    cluster.wipe_node("archive-2")
+    cluster.kill_nodes("archive-1", "archive-2")
     proxy.intercept_request = lambda request, body: None
-    cluster.start_nodes("archive-2")
-    assert len(cluster.run_json("archive-2", "shards", "--deleted")["shards"]) == 1
+    cluster.start_nodes("archive-1", "archive-2")
+    assert len(cluster.run_json("archive-1", "shards", "--deleted")["shards"]) == 1
 
 
 def test_put_of_a_data_set_repairs_a_lost_shard(cluster, tmp_path):

@@ -7,7 +7,7 @@ import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
 from backup_support import copy_archive, create_shared_path, list_names, reuse_path_after_rollback
 from lab_support import wait_until
-from s3_support import FaultyProxy
+from s3_support import FaultyProxy, create_full_store_interceptor
 from test_full_disks import fill_disk, mount_disk  # noqa: F401
 
 # ruff: noqa: F811
@@ -93,27 +93,17 @@ def test_gateway_notices_a_rollback_of_a_full_store_before_its_first_rm(mount_di
     assert (cluster.store / SHARED_KEY).exists()
 
 
-@pytest.mark.xfail(strict=True, reason="the first deletion frees no space for its record")
 @pytest.mark.parametrize("cluster", ["s3"], indirect=True)
 def test_rm_of_both_equal_pushes_frees_a_full_store(cluster):
     pushes = reuse_path_after_rollback(cluster, "b")
     cluster.run_command("archive-2", "archive", "accept")
     wait_until(lambda: len(list_shared_ids(cluster)) == 2)
     cluster.kill_nodes("archive-1", "archive-2")
-
-    def reject_write(request, body):
-        if (
-            request.command == "PUT"
-            and "/deletions/" in request.path
-            and (cluster.store / SHARED_KEY).exists()
-        ):
-            return request.create_response(507, "<Error><Code>XMinioStorageFull</Code></Error>")
-        return None
-
     with FaultyProxy(cluster.minio.port, [None]) as proxy:
         text = cluster.cluster_file.read_text()
         cluster.cluster_file.write_text(text.replace(f':{cluster.minio.port}"', f':{proxy.server_port}"'))
         cluster.start_nodes("archive-2")
         wait_until(lambda: not cluster.run_json("archive-2", "status")["is_catching_up"])
-        proxy.intercept_request = reject_write
+        proxy.intercept_request = create_full_store_interceptor(cluster.store)
         cluster.run_command("archive-2", "rm", *(push["id"] for push in pushes))
+        assert not (cluster.store / SHARED_KEY).exists()

@@ -10,7 +10,7 @@ from archive_cluster import copy_path, remove_path
 from backup_support import copy_archive, list_names, publish_files_at_one_path, restore_on_empty_gateway
 from command_support import list_transfers
 from lab_support import wait_until
-from s3_support import FaultyProxy
+from s3_support import FaultyProxy, create_full_store_interceptor
 
 # ruff: noqa: F811
 
@@ -602,28 +602,30 @@ def test_prune_frees_a_store_that_is_too_full_to_finish_a_batch(cluster, is_wipe
         assert cluster.list_files() == {3: "c", 4: "d"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="catching up needs a write to the store")
 @pytest.mark.parametrize("cluster", ["s3"], indirect=True)
-def test_full_store_with_an_unfinished_batch_serves_ls_and_get(cluster, tmp_path):
+def test_full_store_with_an_unfinished_batch_serves_ls_and_get(cluster):
     cluster.publish_file("a")
-    is_filled = threading.Event()
+    is_commit_refused = threading.Event()
 
-    def is_full(request):
+    def fail_commit(request, body):
+        """An outage, unlike a full store, leaves the reserve intact."""
+        if request.command != "PUT" or not (cluster.store / "objects/sat-01/s/00000002/b").exists():
+            return None
         if request.path.endswith(".commit"):
-            is_filled.set()
-        return is_filled.is_set()
+            is_commit_refused.set()
+        return request.create_response(500, "<Error><Code>InternalError</Code></Error>")
 
     with FaultyProxy(cluster.minio.port, [None]) as proxy:
-        refuse_writes(cluster, proxy, is_full)
+        refuse_writes(cluster, proxy, lambda _: False)
+        proxy.intercept_request = fail_commit
         cluster.submit_file("b")
-        assert is_filled.wait(60)
+        assert is_commit_refused.wait(60)
         cluster.kill_nodes("archive-1")
+        proxy.intercept_request = create_full_store_interceptor(cluster.store)
         cluster.start_nodes("archive-1")
-        results = [
-            cluster.run_command("archive-1", *arguments, expected_status=None)
-            for arguments in (["ls"], ["get", "sat-01/s/1", tmp_path / "output"])
-        ]
-        assert [result.returncode for result in results] == [0, 0], [result.stderr for result in results]
+        wait_until(lambda: "store_unavailable" in cluster.list_problem_kinds())
+        assert cluster.list_files() == {1: "a", 2: "b"}
+        assert cluster.run_command("archive-1", "get", "sat-01/s/1", "-").stdout == "a"
 
 
 def accept_rollback_in_full_store(cluster, proxy, is_full):
@@ -634,19 +636,21 @@ def accept_rollback_in_full_store(cluster, proxy, is_full):
     wait_until(lambda: "store_unavailable" in cluster.list_problem_kinds())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="after `archive accept`, `prune` needs a current catalog"
-)
 @pytest.mark.parametrize("cluster", ["s3"], indirect=True)
 def test_prune_frees_a_store_that_is_too_full_to_finish_a_recovery(cluster):
     for name in "abc":
         cluster.publish_file(name)
     create_backup(cluster)
     lose_deletion_record(cluster, cluster.publish_file("d"))
-    first_file = cluster.store / "objects/sat-01/s/00000001/a"
     with FaultyProxy(cluster.minio.port, [None]) as proxy:
-        accept_rollback_in_full_store(cluster, proxy, first_file.exists)
+        refuse_writes(cluster, proxy, lambda _: False)
+        wait_until(lambda: "store_rolled_back" in cluster.list_problem_kinds())
+        proxy.intercept_request = create_full_store_interceptor(cluster.store)
+        cluster.run_command("archive-1", "archive", "accept", expected_status=None)
+        wait_until(lambda: not cluster.run_json("archive-1", "status")["is_catching_up"])
         cluster.run_command("archive-1", "prune", "--keep", 1)
+        assert cluster.list_files() == {3: "c"}
+        proxy.intercept_request = lambda request, body: None
         cluster.publish_file("e")
         wait_until(lambda: "store_unavailable" not in cluster.list_problem_kinds())
         assert cluster.list_files() == {3: "c", 6: "e"}

@@ -1,6 +1,18 @@
 #include "archive/object_store/guarded_store.h"
 
+#include "archive/object_store/record_log.h"
+#include "archive/object_store/store_reserve.h"
+
 namespace obt {
+namespace {
+
+// A gateway needs these logs to catch up and to delete. The records of puts and pulls are new work.
+bool may_use_reserve(const std::string& key) {
+  const Path root = *Path(key).begin();
+  return root == kPublicationLogsKey || root == kDeletionLogKey || root == kFleetLogsKey;
+}
+
+}  // namespace
 
 void GuardedStore::refuse_access(StoreAccess access, std::string cause) {
   const std::scoped_lock lock(mutex_);
@@ -66,29 +78,55 @@ auto GuardedStore::run_read(const Operation& operation) {
   });
 }
 
+// ArchiveMonitor refills the reserve after a failed write, so each attempt counts as one.
+void GuardedStore::run_reserved_write(const BlockingJob& write) {
+  bool is_repeated = false;
+  write_using_reserve(*store_, [&] {
+    if (std::exchange(is_repeated, true)) {
+      is_reserve_incomplete_ = true;
+      ++failed_write_count_;
+    }
+    write();
+  });
+}
+
+void GuardedStore::refill_reserve() {
+  fill_store_reserve(*store_);
+  is_reserve_incomplete_ = false;
+}
+
+// Small objects would otherwise take the space that the reserve has released, and need further records.
+void GuardedStore::check_staging_is_allowed(const ObjectDescriptor& descriptor) {
+  if (!is_remote()) check_identity();
+  if (is_reserve_incomplete_) {
+    throw Error(ErrorCode::kStorageExhausted, "cannot stage {}: No space left beside the store's reserve",
+                format_location(descriptor.key));
+  }
+}
+
 // In a remote store the check is concurrent, so it costs no round trip.
-void GuardedStore::write_record(const BlockingJob& write) {
-  run_operation(
-      [&] {
-        store_->run_jobs(std::to_array<BlockingJob>({[this] { check_identity(); }, write}));
-      },
-      StoreAccess::kWrite);
+void GuardedStore::write_record(const BlockingJob& write, bool uses_reserve) {
+  const BlockingJob checked_write = [&] {
+    store_->run_jobs(std::to_array<BlockingJob>({[this] { check_identity(); }, write}));
+  };
+  run_operation([&] { uses_reserve ? run_reserved_write(checked_write) : checked_write(); },
+                StoreAccess::kWrite);
 }
 
 bool GuardedStore::create_record(const std::string& key, ByteView bytes) {
   bool is_created = false;
-  write_record([&] { is_created = store_->create_record(key, bytes); });
+  write_record([&] { is_created = store_->create_record(key, bytes); }, may_use_reserve(key));
   return is_created;
 }
 
 bool GuardedStore::create_records(const std::vector<std::pair<std::string, Bytes>>& records) {
   bool is_created = false;
-  write_record([&] { is_created = store_->create_records(records); });
+  write_record([&] { is_created = store_->create_records(records); }, /*uses_reserve=*/false);
   return is_created;
 }
 
 void GuardedStore::replace_record(const std::string& key, ByteView bytes) {
-  write_record([&] { store_->replace_record(key, bytes); });
+  write_record([&] { store_->replace_record(key, bytes); }, may_use_reserve(key));
 }
 
 std::optional<Bytes> GuardedStore::read_record(const std::string& key) {
@@ -128,7 +166,7 @@ std::unique_ptr<ObjectWriter> GuardedStore::begin_object(const std::string& stag
                                                          const ObjectDescriptor& descriptor) {
   return run_operation(
       [&] {
-        if (!is_remote()) check_identity();
+        check_staging_is_allowed(descriptor);
         return store_->begin_object(staging_name, descriptor);
       },
       StoreAccess::kWrite);
@@ -142,7 +180,7 @@ StagedObject GuardedStore::stage_copy(const std::string& staging_name, const Obj
                                       const StagedObject& source, std::uint64_t size_bytes) {
   return run_operation(
       [&] {
-        if (!is_remote()) check_identity();
+        check_staging_is_allowed(descriptor);
         return store_->stage_copy(staging_name, descriptor, source, size_bytes);
       },
       StoreAccess::kWrite);
@@ -155,7 +193,12 @@ RangeReader GuardedStore::open_range_reader(const ObjectDescriptor& descriptor) 
 }
 
 bool GuardedStore::expose_object(const StagedObject& object, StagingOrigin origin) {
-  return run_operation([&] { return store_->expose_object(object, origin); }, StoreAccess::kWrite);
+  bool is_exposed = false;
+  const BlockingJob expose = [&] { is_exposed = store_->expose_object(object, origin); };
+  // The batch of a published file cannot end before its directory entry exists.
+  run_operation([&] { is_published_key(object.descriptor.key) ? run_reserved_write(expose) : expose(); },
+                StoreAccess::kWrite);
+  return is_exposed;
 }
 
 void GuardedStore::discard_staging(const std::string& staging_name) {

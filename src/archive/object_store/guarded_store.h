@@ -1,4 +1,5 @@
-// An ObjectStore that refuses access while the store behind it is not known to be the right one.
+// An ObjectStore that refuses access while the store behind it is not known to be the right one. It also
+// decides which writes may use the reserve of store_reserve.h.
 #pragma once
 
 #include <mutex>
@@ -22,6 +23,7 @@ class GuardedStore : public ObjectStore {
   void set_write_check(std::function<bool()> is_same_store);
   std::uint64_t get_success_count() const { return success_count_; }
   std::uint64_t get_failed_write_count() const { return failed_write_count_; }
+  void refill_reserve();  // No object is staged after a use of the reserve until this has succeeded.
 
   bool create_record(const std::string& key, ByteView bytes) override;
   bool create_records(const std::vector<std::pair<std::string, Bytes>>& records) override;
@@ -58,7 +60,9 @@ class GuardedStore : public ObjectStore {
   template <typename Operation>
   auto run_read(const Operation& operation);
   void confirm_absence();  // Throws kUnavailable unless the store is still there.
-  void write_record(const BlockingJob& write);
+  void check_staging_is_allowed(const ObjectDescriptor& descriptor);
+  void run_reserved_write(const BlockingJob& write);
+  void write_record(const BlockingJob& write, bool uses_reserve);
 
   const std::unique_ptr<ObjectStore> store_;
   LogRegistry log_registry_;
@@ -68,6 +72,7 @@ class GuardedStore : public ObjectStore {
   std::function<bool()> is_same_store_ = [] { return true; };
   std::atomic<std::uint64_t> success_count_ = 0;
   std::atomic<std::uint64_t> failed_write_count_ = 0;
+  std::atomic<bool> is_reserve_incomplete_ = false;
 };
 
 }  // namespace obt

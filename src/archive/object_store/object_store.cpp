@@ -33,6 +33,11 @@ std::string ObjectStore::create_staging_name() {
   return process_prefix_ + std::to_string((*staging_count_)++);
 }
 
+bool is_published_key(const std::string& key) {
+  const Path root = *Path(key).begin();
+  return root == "objects" || root == "inbox" || root == kRecoveredKey;
+}
+
 std::string format_base_key(std::string_view prefix, std::string_view stream, std::string_view label) {
   return fmt::format("bases/{}/{}/{}/file", Path(prefix).filename().native(), stream, label);
 }

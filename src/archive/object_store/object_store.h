@@ -85,7 +85,8 @@ class ObjectStore {
   // Includes that check.
   virtual std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
                                                      const ObjectDescriptor& descriptor) = 0;
-  // Stages the bytes of `source`, which is exposed, without sending them again. Includes that check.
+  // Stages the bytes of `source` without sending them again. Includes that check. A remote store can copy
+  // only an exposed object, and a directory only a staged one.
   virtual StagedObject stage_copy(const std::string& staging_name, const ObjectDescriptor& descriptor,
                                   const StagedObject& source, std::uint64_t size_bytes) = 0;
   // Returns true once the object is visible and durable, whichever caller exposed it. Returns false if it is
@@ -130,6 +131,7 @@ class ObjectStore {
 inline constexpr const char* kRecoveredKey = "recovered";
 inline constexpr const char* kStagingKey = "staging";  // Its children are the staging names in use.
 
+bool is_published_key(const std::string& key);  // Whether it is of a visible or a recovered file.
 // The key of a retained base. `prefix` is as below, and `label` is from format_base_label().
 std::string format_base_key(std::string_view prefix, std::string_view stream, std::string_view label);
 // The key of a visible file. `prefix` is "objects/NODE" or "inbox".

@@ -22,10 +22,9 @@ struct CopyCheck {
   Range failed_range;
 };
 
-StagedObject finish_and_expose(ObjectStore& store, ObjectWriter& writer) {
-  StagedObject object = writer.finish_object();
-  if (store.expose_object(object, StagingOrigin::kThisProcess)) return object;
-  throw Error(ErrorCode::kUnavailable, "cannot create {}", store.format_location(object.descriptor.key));
+void expose_own_object(ObjectStore& store, const StagedObject& object) {
+  if (!store.expose_object(object, StagingOrigin::kThisProcess))
+    throw Error(ErrorCode::kUnavailable, "cannot create {}", store.format_location(object.descriptor.key));
 }
 
 // A copy is unreadable if two reads fail although the store answers a listing, as with a bad sector or an
@@ -99,7 +98,7 @@ CopyCheck copy_object(ObjectStore& store, const ObjectDescriptor& source, const 
     write_verified_parts(*writer, size_bytes, source.sha256,
                          [&](const ByteSink& sink) { check = check_copy(store, source, size_bytes, sink); });
     store.run_jobs(writer->begin_unpacking());
-    finish_and_expose(store, *writer);
+    expose_own_object(store, writer->finish_object());
   } catch (const Error&) {
     if (check.state == CopyState::kIntact) {
       store.discard_staging(staging_name);
@@ -141,9 +140,10 @@ ObjectDescriptor BaseStore::prepare_retention(const ObjectDescriptor& visible, s
   return verify_or_remove_base(store_, base, size_bytes) ? visible : base;
 }
 
-StagedObject BaseStore::retain_and_stage(ObjectWriter& base_writer, const std::string& staging_name,
-                                         const ObjectDescriptor& visible, std::uint64_t size_bytes) const {
-  const StagedObject base = finish_and_expose(store_, base_writer);
+void BaseStore::retain_base(const StagedObject& base) const { expose_own_object(store_, base); }
+
+StagedObject BaseStore::stage_visible_file(const StagedObject& base, const std::string& staging_name,
+                                           const ObjectDescriptor& visible, std::uint64_t size_bytes) const {
   try {
     return store_.stage_copy(staging_name, visible, base, size_bytes);
   } catch (const Error& error) {

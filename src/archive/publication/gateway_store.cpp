@@ -37,9 +37,10 @@ class GatewayStore final : public CustodyStore {
   }
 
   void write_fragment(Fragment fragment, std::function<void(WriteOutcome)> callback) override {
-    if (reserve_payload(fragment.descriptor))
-      return local_->write_fragment(std::move(fragment), std::move(callback));
-    spill_.write_fragment(std::move(fragment), std::move(callback));
+    if (!fits_locally(fragment.descriptor))
+      return spill_.write_fragment(std::move(fragment), std::move(callback));
+    reservations_.set_bytes(fragment.descriptor.id, fragment.descriptor.size_bytes);
+    local_->write_fragment(std::move(fragment), std::move(callback));
   }
   void read_fragment(const TransferId& id, Range range,
                      std::function<void(std::optional<Fragment>)> callback) override {
@@ -84,22 +85,18 @@ class GatewayStore final : public CustodyStore {
   bool is_disk_shared() const { return is_disk_shared_; }
   void update_disk_sharing() { is_disk_shared_ = detect_shared_disk_(); }
 
- private:
-  // Returns whether the payload has, or now gets, a reservation.
-  bool reserve_payload(const PayloadDescriptor& descriptor) {
+  bool fits_locally(const PayloadDescriptor& descriptor) const {
     if (reservations_.get_bytes(descriptor.id) > 0) return true;
     // On a shared disk, spilled ranges take the same space, and are copied instead of linked for publication.
     const std::uint64_t capacity_bytes =
         is_disk_shared_
             ? storage_bytes_
             : std::min(storage_bytes_, subtract_disk_margin(get_used_bytes() + get_available_disk_bytes()));
-    if (spill_.has_payload(descriptor.id) ||
-        reservations_.get_total() + descriptor.size_bytes > capacity_bytes)
-      return false;
-    reservations_.set_bytes(descriptor.id, descriptor.size_bytes);
-    return true;
+    return !spill_.has_payload(descriptor.id) &&
+           reservations_.get_total() + descriptor.size_bytes <= capacity_bytes;
   }
 
+ private:
   const std::unique_ptr<CustodyStore> local_;
   const std::shared_ptr<ObjectStore> object_store_;
   SpillArea spill_;
@@ -128,6 +125,11 @@ bool is_payload_spilled(const CustodyStore& store, const TransferId& id) {
 bool is_disk_shared(const CustodyStore& store) {
   const auto* gateway_store = dynamic_cast<const GatewayStore*>(&store);
   return gateway_store != nullptr && gateway_store->is_disk_shared();
+}
+
+bool would_use_store_disk(const CustodyStore& gateway_store, const PayloadDescriptor& descriptor) {
+  const auto& store = dynamic_cast<const GatewayStore&>(gateway_store);
+  return store.is_disk_shared() || !store.fits_locally(descriptor);
 }
 
 std::uint64_t compute_gateway_credit(const CustodyStore& store) {

@@ -159,7 +159,7 @@ Obstacle Publisher::find_obstacle(const TransferId& id) const {
   return stream ? stream->find_obstacle(id) : Obstacle{};
 }
 
-std::optional<StreamHead> Publisher::find_stream_head(const TransferId& id) const {
+std::optional<TransferId> Publisher::find_stream_head(const TransferId& id) const {
   const StreamPublisher* stream = find_stream(id);
   return stream ? stream->find_head(id) : std::nullopt;
 }

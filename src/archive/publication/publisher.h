@@ -97,14 +97,6 @@ struct MissingPush {
   bool is_predecessor_known = false;
 };
 
-// The first pending transfer of a stream.
-struct StreamHead {
-  TransferId id;
-  std::uint64_t missing_bytes = 0;  // What its payload and its staging have yet to write on a shared disk.
-  bool needs_input = false;         // It lacks ranges, a predecessor or its base, or has failed.
-  bool is_being_staged = false;     // From its whole payload, and with its space reserved.
-};
-
 // The space in the store that a push needs. can_link tells whether a plain file can be a link to its payload.
 std::uint64_t estimate_staging_bytes(const Content& content, bool can_link);
 
@@ -149,8 +141,9 @@ class Publisher {
   NodePublisher& get_node(NodeId orbital_node);          // The node must be in the cluster.
   std::map<std::string, std::uint64_t> list_log_ends();  // By the name of each orbital node.
   Obstacle find_obstacle(const TransferId& id) const;
-  // Of the stream of `id`. Returns nullopt if `id` waits for no transfer that is to be published.
-  std::optional<StreamHead> find_stream_head(const TransferId& id) const;
+  // The first pending transfer of the stream of `id`, or nullopt if `id` waits for none that is to be
+  // published.
+  std::optional<TransferId> find_stream_head(const TransferId& id) const;
   // Only for the obstacle that handle_obstacle() last reported for a stream.
   std::optional<MissingPush> find_missing_push(const TransferId& id) const;
   std::vector<TransferId> list_missing_ids() const;

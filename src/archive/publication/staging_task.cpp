@@ -84,13 +84,22 @@ void StagingTask::start_jobs() {
       !unverified_ranges_.empty())
     return;
   if (error_) return handle_error();
-  if (object_) return report_result(*object_);
+  if (object_) return staged_base_ ? retain_staged_base() : report_result(*object_);
   if (phase_ == Phase::kUnpacking) {
     submit_job(JobKind::kBulk, phase_, [this] { finish_object(); });
   } else if (pipeline_ ? pipeline_->has_started_all_parts() : unverified_ranges_.empty()) {
     submit_job(select_finishing_kind(), Phase::kUnpacking,
                [this, reader = open_reader()] { finish_bytes(reader.get()); });
   }
+}
+
+void StagingTask::retain_staged_base() {
+  context_.space_reservations.erase(staging_name_);
+  phase_ = Phase::kRetention;
+  if (!may_retain_base_) return;
+  submit_job(
+      JobKind::kRequest, phase_, [this] { bases_.retain_base(*staged_base_); },
+      [this] { staged_base_.reset(); });
 }
 
 IntervalSet StagingTask::get_readable_ranges() const {
@@ -368,9 +377,17 @@ void StagingTask::resume_staging() {
 // A finished object may be named by an intent, so no later process may take it over.
 void StagingTask::finish_object() {
   if (saved_bytes_ > 0) context_.staging_progress.remove_progress(staging_name_);
-  object_ = written_descriptor_ == descriptor_
-                ? writer_->finish_object()
-                : bases_.retain_and_stage(*writer_, copy_staging_name_, descriptor_, content_.size_bytes);
+  StagedObject object = writer_->finish_object();
+  if (written_descriptor_ == descriptor_) {
+    object_ = std::move(object);
+    return;
+  }
+  if (object_store_.is_remote()) {
+    bases_.retain_base(object);
+  } else {
+    staged_base_ = object;
+  }
+  object_ = bases_.stage_visible_file(object, copy_staging_name_, descriptor_, content_.size_bytes);
 }
 
 void StagingTask::finish_bytes(PayloadReader* reader) {

@@ -43,10 +43,13 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   void cancel_task();
   std::uint64_t get_written_bytes() const { return written_bytes_; }
   bool has_reserved_space() const { return phase_ != Phase::kBegin && !error_; }
+  bool has_written_all_bytes() const { return phase_ == Phase::kRetention; }
+  // Until this call, a checkpoint's base stays in staging, so that cancel_task() returns all of its space.
+  void allow_base_retention() { may_retain_base_ = true; }
 
  private:
   // kDiagnosis finds out whether a payload that does not decode is corrupt.
-  enum class Phase { kBegin, kParts, kDiagnosis, kUnpacking, kDone };
+  enum class Phase { kBegin, kParts, kDiagnosis, kUnpacking, kRetention, kDone };
   // A request takes round trips or syncs, whatever the object's size.
   enum class JobKind { kRequest, kBulk };
 
@@ -58,6 +61,7 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
                    std::uint64_t memory_bytes = 0);
   JobKind select_finishing_kind() const;
   void start_first_job();
+  void retain_staged_base();
   IntervalSet get_readable_ranges() const;
   SpaceReservation compute_space_reservation() const;
   void reserve_space();
@@ -112,6 +116,7 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   std::uint64_t written_bytes_ = 0;
   std::uint64_t saved_bytes_ = 0;  // Of the last saved progress.
   bool is_saving_progress_ = false;
+  bool may_retain_base_ = false;
   std::shared_ptr<BaseRangeCache::Entry> cache_entry_;
   // Written only by jobs that run alone.
   std::unique_ptr<ObjectWriter> writer_;
@@ -124,6 +129,7 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   bool is_linked_ = false;
   std::vector<BlockingJob> unpacking_jobs_;
   std::optional<StagedObject> object_;
+  std::optional<StagedObject> staged_base_;  // Until it is retained.
 };
 
 }  // namespace obt

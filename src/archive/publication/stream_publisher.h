@@ -48,7 +48,7 @@ class StreamPublisher {
   void abandon_predecessors(const TransferId& id);
   void set_source(const TransferId& id, StagingSource source);
   Obstacle find_obstacle(const TransferId& id) const;
-  std::optional<StreamHead> find_head(const TransferId& id) const;
+  std::optional<TransferId> find_head(const TransferId& id) const;
   std::optional<MissingPush> find_missing_push() const;
   const Manifest& get_manifest(const TransferId& id) const { return transfers_.at(id).manifest; }
   const std::optional<std::string>& get_staging_error(const TransferId& id) const {
@@ -78,7 +78,6 @@ class StreamPublisher {
     std::optional<StagedObject> object;
     std::optional<std::string> staging_error;
     bool has_wasted_writes = false;  // An attempt has failed after writing parts.
-    bool was_staged = false;         // An attempt has ended with an object.
     RetryDelay retry_delay;
     std::optional<MonotonicTime> retry_time;
     std::optional<MonotonicTime> comparison_retry_time;
@@ -92,7 +91,8 @@ class StreamPublisher {
     std::uint64_t size_bytes = 0;
     std::uint64_t unreserved_bytes = 0;  // The space that tasks have yet to reserve in the store.
     bool has_complete_file = false;
-    bool is_matching_files = false;  // A push that is to be abandoned may turn out to be visible.
+    bool has_unwritten_file = false;  // A task still needs space in the store.
+    bool is_matching_files = false;   // A push that is to be abandoned may turn out to be visible.
   };
 
   std::uint64_t infer_lost_sequence(const Manifest& manifest) const;

@@ -1,10 +1,8 @@
 // The part of StreamPublisher that turns payloads into staged objects.
 #include <spdlog/spdlog.h>
 
-#include "archive/publication/gateway_store.h"
 #include "archive/publication/stream_publisher.h"
 #include "base/config/removed_node.h"
-#include "base/core/rounding.h"
 
 namespace obt {
 namespace {
@@ -33,22 +31,11 @@ std::uint64_t estimate_staging_bytes(const Content& content, bool can_link) {
                                                                                         : content.size_bytes;
 }
 
-std::optional<StreamHead> StreamPublisher::find_head(const TransferId& id) const {
+std::optional<TransferId> StreamPublisher::find_head(const TransferId& id) const {
   const StreamEntry* first = order_.find_first();
   if (first == nullptr || transfers_.at(id).is_superseded || is_to_be_abandoned(first->id))
     return std::nullopt;
-  const Transfer& head = transfers_.at(first->id);
-  if (!head.manifest.content) return std::nullopt;
-  const Content& content = *head.manifest.content;
-  const std::uint64_t written_bytes = context_.environment.store.get_durable_ranges(first->id).count_bytes();
-  return StreamHead{
-      first->id,
-      subtract_saturating(content.payload_bytes + estimate_staging_bytes(content, /*can_link=*/true),
-                          written_bytes),
-      !is_source_complete(head) || blocking_id_ == first->id ||
-          order_.find_obstacle(first->id).kind != ObstacleKind::kNone,
-      is_source_complete(head) && head.task && head.task->has_reserved_space() && !head.was_staged &&
-          !head.has_wasted_writes};
+  return transfers_.at(first->id).manifest.content ? std::optional(first->id) : std::nullopt;
 }
 
 void StreamPublisher::notify_progress(const TransferId& id) {
@@ -99,11 +86,6 @@ bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence
   }
   const Manifest& manifest = transfer.manifest;
   if (!transfer.task) {
-    // Payloads can take the space that a predecessor has reserved. A retained base could not return its own,
-    // because another gateway may rely on it.
-    if (load.task_count > 0 && manifest.content->can_be_base && !transfer.is_superseded &&
-        is_disk_shared(context_.environment.store))
-      return false;
     transfer.staged_sequence = sequence;
     const StagingTarget target{
         format_decided_key(node_.name, manifest, sequence),
@@ -114,7 +96,9 @@ bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence
         context_, target, manifest, transfer.source,
         std::bind_front(&StreamPublisher::handle_staging_result, this, manifest.id));
   }
+  if (!load.has_unwritten_file || transfer.is_superseded) transfer.task->allow_base_retention();
   transfer.task->start_jobs();
+  load.has_unwritten_file |= !transfer.task->has_written_all_bytes();
   ++load.task_count;
   // An inbox has reserved the space of its pulls.
   if (!context_.is_inbox && !transfer.task->has_reserved_space())
@@ -184,7 +168,6 @@ void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& 
   if (blocking_id_ == id) blocking_id_.reset();
   if (const auto* object = std::get_if<StagedObject>(&result)) {
     transfer.object = *object;
-    transfer.was_staged = true;
     set_staging_error(transfer, std::nullopt);
     return;
   }
@@ -229,10 +212,8 @@ void StreamPublisher::discard_successor_staging(const TransferId& id) {
     Transfer& transfer = transfers_.at(ordered.id);
     // Without its own payload, the object may be the file's only copy.
     if (is_successor && std::holds_alternative<TransferId>(transfer.source) &&
-        (!transfer.object || is_source_complete(transfer))) {
+        (!transfer.object || is_source_complete(transfer)))
       reset_staging(transfer);
-      transfer.was_staged = false;
-    }
     is_successor |= ordered.id == id;
     return ++visited_count < 2 * get_batch_size();  // As far as list_ordered_candidates() stages.
   });

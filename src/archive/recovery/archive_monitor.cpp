@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/object_store/store_check.h"
+#include "archive/object_store/store_reserve.h"
 #include "archive/publication/log_state.h"
 #include "archive/publication/publication_log.h"
 #include "archive/recovery/receipt_book.h"
@@ -123,13 +124,15 @@ void ArchiveMonitor::run_probe(Probe& probe) {
     if (!probe.has_expected_id()) return;
   }
   if (probe.closed_logs) {
-    begin_epoch(store, *probe.closed_logs, probe.failed_receipts);
+    write_using_reserve(store, [&] { begin_epoch(store, *probe.closed_logs, probe.failed_receipts); });
+    checked_failure_count_.reset();  // A restored store has no reserve.
     verify_receipts(probe);
   }
   // At first, and after a failed write, the probe writes too: the store may be full or read-only.
   const std::uint64_t failed_write_count = store_.get_failed_write_count();
   if (checked_failure_count_ == failed_write_count || !probe.failed_receipts.empty()) return;
   check_store(store, name_);
+  store_.refill_reserve();
   if (failed_write_count > 0) check_free_space(store, name_);
   checked_failure_count_ = failed_write_count;
 }

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "archive/object_store/store_reserve.h"
 #include "archive/shards/shard_sweeper.h"
 #include "archive/shards/shard_versions.h"
 
@@ -23,22 +24,16 @@ void apply_deletion(ObjectStore& store, const std::string& name, const Retiremen
   store.create_record(join_key(kShardDeletionsKey, name), encode_record(deletion));
 }
 
-// Returns the entries whose names it has removed.
-std::vector<ShardEntry> delete_without_records(ObjectStore& store, std::span<const ShardEntry> entries,
-                                               const ShardUsageReader& get_usage) {
+// Frees the space of `entries` at once, and needs no write.
+void delete_without_records(ObjectStore& store, std::span<const ShardEntry> entries,
+                            const ShardUsageReader& get_usage) {
   const ShardUsage usage = get_usage();
-  std::vector<ShardEntry> removed_entries(entries.begin(), entries.end());
   std::vector<BlockingJob> jobs;
   jobs.reserve(entries.size());
-  for (ShardEntry& entry : removed_entries) {
-    jobs.emplace_back([&] {
-      if (!remove_name_records(store, entry, usage)) entry = {};
-    });
-  }
+  for (const ShardEntry& entry : entries)
+    jobs.emplace_back([&] { remove_name_records(store, entry, usage); });
   store.run_jobs(jobs);
   sweep_unused_keys(store, get_usage);
-  std::erase(removed_entries, ShardEntry());
-  return removed_entries;
 }
 
 }  // namespace
@@ -54,23 +49,29 @@ void record_shard_deletion(ObjectStore& store, const std::string& name, const Re
 }
 
 void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time,
-                   const ShardUsageReader& get_usage, const DeletionDeferrer& defer_deletion) {
+                   const ShardUsageReader& get_usage) {
   OBT_CHECK(!entries.empty());
   const std::string name = store.create_staging_name();
   const Retirement deletion{{entries.begin(), entries.end()}, time};
+  const auto create_retirement = [&] {
+    store.create_record(join_key(kShardRetirementsKey, name), encode_record(deletion));
+  };
   // `name` is new, so no earlier attempt can have finished.
   const auto record_new_deletion = [&] {
-    store.create_record(join_key(kShardRetirementsKey, name), encode_record(deletion));
+    create_retirement();
     apply_deletion(store, name, deletion);
   };
   if (!try_write(record_new_deletion)) {
-    const Retirement removal{delete_without_records(store, entries, get_usage), time};
-    try {
-      record_shard_deletion(store, name, deletion);
-    } catch (const Error&) {
-      const bool is_complete = removal.entries.size() == entries.size();
-      if (!removal.entries.empty()) defer_deletion(is_complete ? name : store.create_staging_name(), removal);
-      if (!is_complete) throw;
+    // A store that an earlier release has filled has no reserve.
+    try_write([&] { write_using_reserve(store, create_retirement); });
+    delete_without_records(store, entries, get_usage);
+    if (!try_write(
+            [&] { write_using_reserve(store, [&] { record_shard_deletion(store, name, deletion); }); })) {
+      throw Error(
+          ErrorCode::kStorageExhausted,
+          "the store is still too full to record the deletion of {} shards, so backups may keep them; "
+          "free more space",
+          entries.size());
     }
   }
   spdlog::info("event=shards_deleted count={} first={}", entries.size(), entries.front().object);
@@ -103,10 +104,8 @@ void finish_shard_deletion(ObjectStore& store, const std::string& name, const Re
     apply_deletion(store, name, deletion);
 }
 
-std::vector<Retirement> list_shard_deletions(ObjectStore& store,
-                                             std::map<std::string, Retirement> deferred_deletions) {
+std::vector<Retirement> list_shard_deletions(ObjectStore& store) {
   std::map<std::string, Retirement> records = load_children<Retirement>(store, kShardDeletionsKey);
-  records.merge(deferred_deletions);
   std::vector<Retirement> deletions;
   deletions.reserve(records.size());
   for (auto& [name, deletion] : records) deletions.push_back(std::move(deletion));

@@ -19,25 +19,19 @@ struct ShardRetentionRule {
   std::optional<WallTime> put_before;
 };
 
-// Takes the arguments of a record_shard_deletion() that has to be repeated.
-using DeletionDeferrer = std::function<void(const std::string& name, const Retirement& deletion)>;
-
 void request_collection(ObjectStore& store, std::vector<ShardEntry> replaced_entries);
 
 // Records the deletion first, so that finish_shard_deletion() can repeat it after a crash. In a full store,
-// it first removes the names and the content that get_usage() does not need, and defers the record if the
-// store stays full.
+// it also removes the names and the content that get_usage() does not need.
 void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time,
-                   const ShardUsageReader& get_usage, const DeletionDeferrer& defer_deletion);
+                   const ShardUsageReader& get_usage);
 void record_shard_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion);
 // Deletes `entry` and the earlier versions of its name without a write. Does nothing, and returns false, if
 // one of their records has a payload of `usage`.
 bool remove_name_records(ObjectStore& store, const ShardEntry& entry, const ShardUsage& usage);
 // `name` is a child of shards/retirements. An entry that has been put again is kept.
 void finish_shard_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion);
-// Also has deferred_deletions, which the store may have recorded meanwhile. The oldest is first.
-std::vector<Retirement> list_shard_deletions(ObjectStore& store,
-                                             std::map<std::string, Retirement> deferred_deletions = {});
+std::vector<Retirement> list_shard_deletions(ObjectStore& store);  // The oldest is first.
 
 // Keeps the order of `shards`. A shard without put_time is not known to precede put_before, or another such
 // shard.

@@ -91,6 +91,21 @@ struct DecommissionNotice {
   OBT_FIELDS(nonce, minimum_age)
 };
 
+// The pushes of one stream and one chain, from `first` on, whose data the sender of a PeerStatus does not
+// take.
+struct PausedPushes {
+  NodeId orbital_node = kNoNode;
+  std::string stream;
+  ChainPosition first;
+
+  bool contains(const Manifest& manifest) const {
+    return manifest.orbital_node == orbital_node && manifest.position.chain == first.chain &&
+           manifest.position.index >= first.index && manifest.stream == stream;
+  }
+  bool operator==(const PausedPushes&) const = default;
+  OBT_FIELDS(orbital_node, stream, first)
+};
+
 struct PeerStatus {
   static constexpr MessageType kType = MessageType::kPeerStatus;
   std::uint64_t credit_units = 0;  // Units are kLoadUnitBytes.
@@ -120,11 +135,13 @@ struct PeerStatus {
   // From a station to a gateway: the nonce of each of its `decommissions` whose node was heard afterwards.
   std::map<NodeId, std::uint64_t> returned_nodes;
   std::vector<NodeId> unreachable_stations;  // From a gateway. A station repeats those of `gateway` to orbit.
+  // From a gateway that lacks space. A station that is short of storage repeats those of `gateway` to orbit.
+  std::vector<PausedPushes> paused_pushes;
 
   OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
              replication_rate, processed_work_count, service, plan_signature_id, has_unsigned_plan,
              is_draining, lacks_pull_storage, decommissions, returned_nodes, unreachable_stations,
-             has_failed_disk)
+             has_failed_disk, paused_pushes)
 };
 
 struct StatusRequest {

@@ -28,13 +28,21 @@ void PeerTable::set_contact_state(NodeId peer, ContactState state) {
 }
 
 void PeerTable::set_status(NodeId peer, const PeerStatus& status) {
-  statuses_[peer] = status;
+  const bool has_pause_changed = std::exchange(statuses_[peer], status).paused_pushes != status.paused_pushes;
   if (context_.is_gateway(peer) && status.cannot_publish == can_publish(peer)) {
     set_membership(impaired_gateways_, peer, status.cannot_publish);
     ownership_observers.notify_observers();
   }
   set_disk_failed(peer, status.has_failed_disk);
   status_observers.notify_observers(peer, status);
+  if (has_pause_changed) pause_observers.notify_observers();
+}
+
+bool PeerTable::is_push_paused(NodeId peer, const std::optional<Manifest>& manifest) const {
+  const PeerStatus* status = manifest ? find_status(peer) : nullptr;
+  return status != nullptr && std::ranges::any_of(status->paused_pushes, [&](const PausedPushes& pushes) {
+           return pushes.contains(*manifest);
+         });
 }
 
 void PeerTable::set_disk_failed(NodeId node, bool has_failed) {

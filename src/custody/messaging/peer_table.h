@@ -38,7 +38,8 @@ class PeerTable {
   // Counts only the time in which this node has heard some ground node, and so was not cut off itself.
   // A peer with a failed disk counts as silent since it reported that.
   Duration get_observed_silence(NodeId peer) const;
-  const PeerStatus* find_status(NodeId peer) const;  // Of the open contact.
+  const PeerStatus* find_status(NodeId peer) const;                                 // Of the open contact.
+  bool is_push_paused(NodeId peer, const std::optional<Manifest>& manifest) const;  // By that status.
   // The gateway that owns the orbital node, or kNoNode if none is reachable. On the ground it is the node's
   // most
   // preferred gateway among this node and those in contact; one that cannot publish is the last choice. An
@@ -49,6 +50,7 @@ class PeerTable {
 
   ObserverList<NodeId, ContactState> contact_observers;
   ObserverList<NodeId, const PeerStatus&> status_observers;
+  ObserverList<> pause_observers;               // A status has changed the results of is_push_paused().
   ObserverList<> ownership_observers;           // On the ground: select_gateway() may have other results.
   ObserverList<> publishing_observers;          // can_publish() has changed for this node.
   ObserverList<NodeId> disk_failure_observers;  // has_failed_disk() has changed for that node.

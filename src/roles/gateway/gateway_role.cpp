@@ -1,6 +1,7 @@
 #include "roles/gateway/gateway_role.h"
 
 #include "format/content/payload/byte_codecs.h"
+#include "migration/deferred_deletions.h"
 #include "roles/station/push/survey_responder.h"
 
 namespace obt {
@@ -22,6 +23,10 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
                       agent_.context.cluster.get_node(agent_.context.self).name),
       publication_(services.get_publisher_environment(), archive, agent_.context, agent_.peers, agent_.ledger,
                    catalog_, statuses_, failures_, survey_, decommissions_, archive_monitor_),
+      space_(agent_.context, services.get_publisher_environment().file_system, *archive.get_object_store(),
+             agent_.ledger, publication_.get_publisher(),
+             {[this] { agent_.signals.broadcast_status(); },
+              std::bind_front(&GatewayRole::handle_space_blockage, this)}),
       reconciler_(agent_.context, agent_.router, archive_monitor_, publication_.get_recovery(),
                   publication_.get_indexer(), catalog_, archive.get_object_store(),
                   publication_.get_publisher()),
@@ -46,9 +51,11 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
                 std::bind_front(&PullSource::find_abandoned_prefix, &pulls_)),
       mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, storage_monitor_, agent_.claims,
               agent_.auditor, catalog_, statuses_, sources_, agent_.signals) {
+  record_deferred_deletions(agent_.context.store, *archive.get_object_store());
   agent_.ledger.subscribe(kSendEvents, std::bind_front(&GatewayRole::offer_to_owner, this));
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
   agent_.peers.ownership_observers.add_observer([this] { owner_scan_.start(); });
+  agent_.peers.pause_observers.add_observer([this] { owner_scan_.start(); });
   connect_commands();
   services.receipts.receipt_observers.add_observer(
       std::bind_front(&Publisher::read_up_to, &publication_.get_publisher()));
@@ -180,6 +187,7 @@ void GatewayRole::set_priority(const TransferId& id, std::int32_t priority, Stat
 }
 
 void GatewayRole::complete_status(NodeId peer, PeerStatus& status) const {
+  status.paused_pushes = space_.get_paused_pushes();
   if (!agent_.context.is_station(peer)) return;
   status.service = command_log_.get_service(agent_.context.get_name(peer), peer);
   std::ranges::copy(eta_corrector_.get_unreachable_stations(),
@@ -201,6 +209,15 @@ bool GatewayRole::may_collect_bases() const {
   if (const auto& obstacle = archive_monitor_.get_obstacle()) return obstacle->is_store_full;
   const CustodyStore& store = agent_.context.store;
   return is_disk_shared(store) && store.get_available_disk_bytes() < kMaximumSegmentBytes;
+}
+
+void GatewayRole::handle_space_blockage(const TransferId& id, const std::optional<Error>& error) {
+  report_store_error(agent_.context.problems, "the payload of " + to_string(id), error);
+  statuses_.schedule_updates();
+  if (const CustodyEntry* entry = agent_.ledger.find_entry(id)) {
+    commands_.set_wait_reason(
+        *entry, error ? std::optional(Reason{ReasonCode::kStoreUnavailable, error->what()}) : std::nullopt);
+  }
 }
 
 // A gateway that is not the owner forwards, like any custodian.
@@ -229,7 +246,7 @@ IntervalSet GatewayRole::select_ranges(const CustodyEntry& entry, NodeId peer) c
                      : IntervalSet();
   }
   if (agent_.context.is_station(peer)) return rebuilder_.select_ranges(entry, peer);
-  if (peer != get_gateway(entry.orbital_node)) return {};
+  if (peer != get_gateway(entry.orbital_node) || agent_.peers.is_push_paused(peer, entry.manifest)) return {};
   return agent_.ledger.get_held_ranges(entry) - entry.get_progress(peer).claim.ranges;
 }
 

@@ -11,15 +11,14 @@
 #include "roles/common/pull/demand_table.h"
 #include "roles/common/transfer_factory.h"
 #include "roles/gateway/bases/gateway_bases.h"
-#include "roles/gateway/pull/deferred_shard_deletions.h"
 #include "roles/gateway/pull/provisional_pulls.h"
 #include "roles/gateway/pull/pull_source.h"
 #include "roles/gateway/pull/shard_collector.h"
 #include "roles/gateway/pull/shard_indexer.h"
-#include "roles/gateway/push/backlog_limiter.h"
 #include "roles/gateway/push/chain_service.h"
 #include "roles/gateway/push/log_refresher.h"
 #include "roles/gateway/push/recovered_files.h"
+#include "roles/gateway/push/space_reserver.h"
 #include "roles/gateway/push/spill_cleaner.h"
 #include "roles/node/node_role.h"
 #include "roles/station/push/copy_rebuilder.h"
@@ -38,7 +37,6 @@ class GatewayRole final : public TransferEndpoint {
                             ErrorCallback error_callback) override;
   SourceTracker& get_sources() { return sources_; }
   const ShardCollector& get_shard_collector() const { return shard_collector_; }
-  DeferredShardDeletions& get_deferred_shard_deletions() { return deferred_shard_deletions_; }
   void decommission_node(NodeId node, EventLoop::Completion completion) {
     decommissions_.add_node(node, std::move(completion));
   }
@@ -52,8 +50,8 @@ class GatewayRole final : public TransferEndpoint {
 
  private:
   bool admit_manifest(const Manifest&) override { return true; }
-  bool admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range) override {
-    return backlog_limiter_.admit_fragment(peer, descriptor.id);
+  bool admit_fragment(NodeId, const PayloadDescriptor& descriptor, Range) override {
+    return space_.admit_fragment(descriptor);
   }
   bool is_released(const TransferId& id) const override {
     if (!can_release_copies(catalog_, id)) return false;
@@ -62,7 +60,7 @@ class GatewayRole final : public TransferEndpoint {
            publication_.may_release_transfer(status.direction, status.orbital_node);
   }
   std::uint64_t get_credit_bytes(NodeId) const override {
-    return backlog_limiter_.is_rejecting_all_pushes() ? 0 : compute_gateway_credit(agent_.context.store);
+    return compute_gateway_credit(agent_.context.store);
   }
   void complete_status(NodeId peer, PeerStatus& status) const override;
   void complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const override {
@@ -85,6 +83,7 @@ class GatewayRole final : public TransferEndpoint {
   bool may_serve_pull(const CustodyEntry& entry) const {
     return pulls_.may_serve_pulls(entry.orbital_node) && !shards_.is_provisional(entry.id);
   }
+  void handle_space_blockage(const TransferId& id, const std::optional<Error>& error);
   void offer_to_owner(const CustodyEntry& entry);
   void connect_pushes();
   void connect_pulls();
@@ -123,8 +122,7 @@ class GatewayRole final : public TransferEndpoint {
                        agent_.ledger,  agent_.receiver, decommissions_};
   VanishedFileMonitor vanished_files_;
   PublicationDriver publication_;
-  BacklogLimiter backlog_limiter_{agent_.context, agent_.peers, agent_.ledger, sources_,
-                                  publication_.get_publisher()};
+  SpaceReserver space_;
   OutcomeReconciler reconciler_;
   LogRefresher log_refresher_{agent_.context,
                               agent_.peers,
@@ -143,8 +141,6 @@ class GatewayRole final : public TransferEndpoint {
   ProvisionalPulls provisional_pulls_{
       agent_.context, agent_.ledger, sources_,
       shards_,        recompressor_, std::bind_front(&PullSource::finalize_content, &pulls_)};
-  DeferredShardDeletions deferred_shard_deletions_{agent_.context.loop, agent_.context.problems,
-                                                   agent_.context.store, shards_.get_object_store()};
   ShardIndexer shard_indexer_{agent_.context, shards_.get_object_store(),
                               std::bind_front(&GatewayRole::is_catalog_current, this)};
   ShardCollector shard_collector_{agent_.context,

@@ -74,6 +74,11 @@ void GatewayRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
     const std::optional<Reason> reason = explain_obstacle(entry, obstacle);
     status.state = reason ? TransferState::kQueued : TransferState::kActive;
     status.reason = reason.value_or(Reason{ReasonCode::kVerifying, "verifying"});
+  } else if (const Error* error =
+                 space_.find_blockage(publisher.find_stream_head(entry.id).value_or(entry.id))) {
+    status.state = TransferState::kQueued;
+    status.reason =
+        obstacle.id ? explain_blocking(*obstacle.id) : Reason{ReasonCode::kStoreUnavailable, error->what()};
   } else if (status.custody_bytes == size_bytes) {
     status.state = TransferState::kActive;
     status.reason = {ReasonCode::kInGroundCustody, "in custody at stations, on its way to the archive"};

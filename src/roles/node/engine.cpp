@@ -129,9 +129,6 @@ class NodeEngine final : public Engine {
   ShardUsageReader create_shard_usage_reader() override {
     return get_role<GatewayRole>("rm", "an archive node").get_shard_collector().create_usage_reader();
   }
-  DeferredShardDeletions& get_deferred_shard_deletions() override {
-    return get_role<GatewayRole>("rm", "an archive node").get_deferred_shard_deletions();
-  }
   void decommission_node(NodeId node, EventLoop::Completion completion) override {
     get_role<GatewayRole>("decommission", "an archive node").decommission_node(node, std::move(completion));
   }

@@ -13,7 +13,6 @@
 
 namespace obt {
 
-class DeferredShardDeletions;
 struct ShardUsage;
 
 struct EngineEnvironment {
@@ -99,7 +98,6 @@ class Engine {
   virtual std::shared_ptr<PayloadReader> open_payload(const TransferId& id, const Content& content) = 0;
   // Archive nodes only: see ShardCollector::create_usage_reader().
   virtual std::function<ShardUsage()> create_shard_usage_reader() = 0;
-  virtual DeferredShardDeletions& get_deferred_shard_deletions() = 0;  // Archive nodes only.
   // Archive nodes only: see ArchiveMonitor::accept_store().
   virtual void accept_store(EventLoop::Completion completion) = 0;
   virtual bool is_store_rolled_back() const = 0;

@@ -96,6 +96,12 @@ void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
       status.state = TransferState::kQueued;
       status.reason = *obstacle;
     }
+  } else if (push_wait_reasons_.contains(entry.id)) {
+    status.reason = push_wait_reasons_.get(entry.id);
+  } else if (agent_.peers.is_push_paused(agent_.peers.select_relay_station(), entry.manifest)) {
+    status.reason = {
+        ReasonCode::kWaitingForStationStorage,
+        "waiting in orbit, because the archive has no space for it yet and the station is half full"};
   }
 }
 

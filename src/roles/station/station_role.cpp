@@ -12,6 +12,11 @@ constexpr Duration kStatusInterval = 1s;
 constexpr Duration kBacklogStatusInterval = 200ms;
 // With less backlog than this, the rate to the gateway shows the demand and not the backhaul.
 constexpr Duration kSaturatedBacklogTime = 300ms;
+// Contact time is scarcer than storage, so a push that its gateway has paused crosses the downlink until this
+// fraction of the storage is left. The second fraction is for a node that ignores the pause, as 0.4.0 does.
+constexpr double kPausingStorageFraction = 0.5;
+constexpr double kRejectingStorageFraction = 0.25;
+constexpr Duration kPauseStatusDelay = 10ms;
 
 }  // namespace
 
@@ -74,11 +79,20 @@ std::uint64_t StationRole::get_acceptable_bytes(NodeId peer, Direction direction
                                                         agent_.context.store.get_pending_bytes()));
 }
 
+bool StationRole::is_storage_below(double free_fraction) const {
+  return agent_.storage.get_obtainable_bytes() < free_fraction * agent_.storage.get_capacity_bytes();
+}
+
 bool StationRole::admit_manifest(const Manifest& manifest) {
   return !drain_.is_out_of_service() || is_pull_reply(manifest);
 }
 
 bool StationRole::admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) {
+  const CustodyEntry* entry = agent_.ledger.find_entry(descriptor.id);
+  if (entry != nullptr && agent_.context.is_orbital(peer) && forwarder_.is_paused(*entry)) {
+    if (is_storage_below(kPausingStorageFraction)) status_timer_.arm_after(kPauseStatusDelay);
+    if (is_storage_below(kRejectingStorageFraction)) return false;
+  }
   return range.size() <= get_acceptable_bytes(peer, descriptor.direction) &&
          agent_.storage.evict_until_free(range.size());
 }
@@ -107,8 +121,13 @@ void StationRole::complete_status(NodeId peer, PeerStatus& status) const {
   const bool has_gateway = status.gateway != kNoNode;
   if (agent_.context.is_orbital(peer)) status.cannot_publish = !agent_.peers.can_publish(status.gateway);
   if (const PeerStatus* gateway = agent_.peers.find_status(status.gateway);
-      gateway != nullptr && agent_.context.is_orbital(peer))
+      gateway != nullptr && agent_.context.is_orbital(peer)) {
     status.unreachable_stations = gateway->unreachable_stations;
+    for (const PausedPushes& pushes : gateway->paused_pushes) {
+      if (pushes.orbital_node == peer && is_storage_below(kPausingStorageFraction))
+        status.paused_pushes.push_back(pushes);
+    }
+  }
   const std::uint64_t backlog_bytes =
       has_gateway ? forwarder_.get_backlog_bytes() : replicator_.get_unreplicated_bytes();
   status.backlog_units = backlog_bytes / kLoadUnitBytes;
@@ -185,6 +204,9 @@ void StationRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
     status.reason = *reason;
   } else if (!agent_.peers.can_publish(next_hop) && agent_.peers.is_open(next_hop)) {
     status.reason = explain_impaired_gateway(agent_.context.get_name(next_hop));
+  } else if (forwarder_.is_paused(entry)) {
+    status.reason = {ReasonCode::kStoreUnavailable,
+                     "waiting for space at " + agent_.context.get_name(next_hop)};
   } else if (agent_.peers.is_open(next_hop)) {
     status.state = TransferState::kActive;
     status.reason = {ReasonCode::kForwarding, "forwarding to " + agent_.context.get_name(next_hop)};

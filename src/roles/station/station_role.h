@@ -43,6 +43,7 @@ class StationRole final : public NodeRole {
   NodeId get_gateway(NodeId orbital_node) const { return agent_.peers.select_gateway(orbital_node); }
 
   std::uint64_t get_acceptable_bytes(NodeId peer, Direction direction) const;
+  bool is_storage_below(double free_fraction) const;
   void release_empty_pushes(NodeId peer, const CustodySignal& signal);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
   void describe_transfer(const CustodyEntry& entry, TransferStatus& status) const;

@@ -17,8 +17,10 @@ class BaseStoreTest : public testing::Test {
     const ObjectDescriptor visible{"objects/sat/model/00000001/weights", base.sha256};
     const auto writer = store->begin_object("base", bases.prepare_retention(visible, 1, content.size()));
     writer->write_part(0, 0, content);
-    store->expose_object(bases.retain_and_stage(*writer, "visible", visible, content.size()),
+    const StagedObject staged_base = writer->finish_object();
+    store->expose_object(bases.stage_visible_file(staged_base, "visible", visible, content.size()),
                          StagingOrigin::kThisProcess);
+    bases.retain_base(staged_base);
   }
 
   // Returns no bytes if no copy is usable.

@@ -20,7 +20,10 @@ class InterceptedFileSystem final : public FileSystem {
     after_listing(path);
     return names;
   }
-  bool create_directory(const Path& path) override { return target_.create_directory(path); }
+  bool create_directory(const Path& path) override {
+    before_directory_creation(path);
+    return target_.create_directory(path);
+  }
   void sync_directory(const Path& path) override {
     before_sync(path);
     target_.sync_directory(path);
@@ -41,6 +44,7 @@ class InterceptedFileSystem final : public FileSystem {
 
   std::function<void(const Path& directory)> after_listing = [](const Path&) {};
   std::function<void(const Path& directory)> before_sync = [](const Path&) {};
+  std::function<void(const Path&)> before_directory_creation = [](const Path&) {};
   std::function<void(const Path& destination)> before_rename = [](const Path&) {};
   std::function<void(const Path& path)> before_removal = [](const Path&) {};
 

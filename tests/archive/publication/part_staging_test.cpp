@@ -236,15 +236,15 @@ class InterruptedStagingTest : public testing::Test {
   static constexpr std::uint64_t kFirstBytes = 64 * kMebibyte;
   static constexpr std::uint64_t kSecondBytes = 4 * kMebibyte;
 
-  explicit InterruptedStagingTest(bool is_disk_shared = true) : is_disk_shared_(is_disk_shared) {}
-
   void stage_until_disk_is_full(const std::function<void()>& handle_full_disk = [] {}) {
     first.manifest.content->can_be_base = true;
     for (const TestTransfer* transfer : {&first, &second}) gateway.write_payload(*transfer);
     machine.scheduler.run_for(1s);
     initial_bytes = machine.disk.get_used_bytes();
-    file_system.before_rename = [this, handle_full_disk](const Path& path) {
-      if (!path.native().starts_with("/archive/bases/sat/s/00000001") || std::exchange(is_full, true)) return;
+    file_system.before_directory_creation = [this, handle_full_disk](const Path& path) {
+      if (path.filename() != "object" || machine.disk.get_used_bytes() < initial_bytes + kFirstBytes ||
+          std::exchange(is_full, true))
+        return;
       successor_bytes = machine.disk.get_used_bytes() - initial_bytes - kFirstBytes;
       machine.disk.set_capacity(machine.disk.get_used_bytes());
       handle_full_disk();
@@ -264,11 +264,9 @@ class InterruptedStagingTest : public testing::Test {
     EXPECT_THAT(gateway.list_visible_numbers(), testing::ElementsAre(1, 2));
   }
 
-  const bool is_disk_shared_;
   SimulatedMachine machine;
   InterceptedFileSystem file_system{machine.disk};
-  PublisherProcess gateway{machine.scheduler, machine.cluster, kFirstGateway,
-                           file_system,       machine.random,  is_disk_shared_};
+  PublisherProcess gateway{machine.scheduler, machine.cluster, kFirstGateway, file_system, machine.random};
   TestTransfer first = make_encoded_transfer(1, encode_in_memory(Bytes(kFirstBytes, 1)));
   TestTransfer second = make_encoded_transfer(2, encode_in_memory(Bytes(kSecondBytes, 2)));
   std::uint64_t initial_bytes = 0;
@@ -288,19 +286,10 @@ TEST_F(InterruptedStagingTest, SuccessorRetainsNoBaseBeforeItsPredecessorIsStage
   expect_publication_in_minimal_space();
 }
 
-class DedicatedStoreStagingTest : public InterruptedStagingTest {
- protected:
-  DedicatedStoreStagingTest() : InterruptedStagingTest(/*is_disk_shared=*/false) {}
-};
-
-// See journal/bugs/unpublished-bases-fill-store.md.
-TEST_F(DedicatedStoreStagingTest, KnownIssueSuccessorRetainsNoBaseBeforeItsPredecessorIsStaged) {
-  second.manifest.content->can_be_base = true;
+// Another gateway, whose reservations this one does not know, can then stage a checkpoint of another stream.
+TEST_F(InterruptedStagingTest, CheckpointThatLacksSpaceForItsCopyReturnsTheSpaceOfItsBase) {
   stage_until_disk_is_full();
-  machine.disk.set_capacity(initial_bytes + 2 * kFirstBytes + kMebibyte);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gateway.wait_for_outcome(first)), "wait_for_outcome");
-  machine.disk.set_capacity(initial_bytes + 2 * (kFirstBytes + kSecondBytes) + kMebibyte);
-  EXPECT_TRUE(gateway.wait_for_outcome(first));
+  EXPECT_LT(machine.disk.get_used_bytes(), initial_bytes + kMebibyte);
 }
 
 TEST_F(InterruptedStagingTest, SuccessorKeepsAnObjectWhosePayloadIsGone) {

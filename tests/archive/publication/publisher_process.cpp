@@ -43,15 +43,14 @@ TestTransfer convert_to_pull(TestTransfer transfer) {
 }
 
 PublisherProcess::PublisherProcess(VirtualScheduler& scheduler, const ClusterConfig& cluster, NodeId self,
-                                   FileSystem& file_system, SeededRandom& random, bool is_disk_shared)
+                                   FileSystem& file_system, SeededRandom& random)
     : loop(scheduler, random.draw_bits()), scheduler_(scheduler) {
   const NodeConfig& node = cluster.get_node(self);
   store =
       open_custody_store({.directory = node.data_directory, .use_ingest_threads = false}, file_system, loop);
   if (node.role == Role::kArchive) {
     archive = open_archive(cluster.archive, node.name, file_system, random);
-    store = open_gateway_store(std::move(store), archive->get_object_store(), node, loop, problems,
-                               [is_disk_shared] { return is_disk_shared; });
+    store = open_gateway_store(std::move(store), archive->get_object_store(), node, loop, problems);
   }
   store->visit_records(RecordTable::kCatalog, [this](ByteView /*key*/, ByteView value) {
     const auto manifest = decode_stored_value<Manifest>(value);

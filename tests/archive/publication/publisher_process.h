@@ -36,7 +36,7 @@ TestTransfer convert_to_pull(TestTransfer transfer);
 class PublisherProcess final : public PublisherClient {
  public:
   PublisherProcess(VirtualScheduler& scheduler, const ClusterConfig& cluster, NodeId self,
-                   FileSystem& file_system, SeededRandom& random, bool is_disk_shared = false);
+                   FileSystem& file_system, SeededRandom& random);
   ~PublisherProcess() override { loop.stop(); }
 
   // Does nothing once the transfer has an outcome, and retries a failed write, as custody does.

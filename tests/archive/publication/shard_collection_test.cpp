@@ -42,9 +42,8 @@ class ShardCollectionTest : public BackendTest {
   }
 
   void delete_shard(const std::string& object) {
-    delete_shards(
-        *store, std::vector{find_shard_entry(*store, object).value()}, WallTime(1s), [this] { return usage; },
-        [](const auto&...) { ADD_FAILURE(); });
+    delete_shards(*store, std::vector{find_shard_entry(*store, object).value()}, WallTime(1s),
+                  [this] { return usage; });
   }
 
   void run_passes(int pass_count = 3) {
@@ -162,8 +161,7 @@ TEST_P(ShardCollectionTest, DeletionSparesALaterPut) {
   put_bytes("a", as_bytes("content"));
   const std::vector<ShardEntry> entries = list_shards(*store, "");
   put_bytes("a", as_bytes("content"));
-  delete_shards(
-      *store, entries, WallTime(1s), [this] { return usage; }, [](const auto&...) { ADD_FAILURE(); });
+  delete_shards(*store, entries, WallTime(1s), [this] { return usage; });
   run_passes();
   EXPECT_EQ(read_text(find_shard(*store, "a").value()), "content");
 }

@@ -18,7 +18,7 @@ TEST_F(ArchiveMonitorTest, GatewayStartsOnAFullStoreAndCanFreeIt) {
   const auto store =
       open_archive(cluster.archive, "gateway", store_disk, process->random)->get_object_store();
   const std::string key = "objects/sat/s/00000001/a";
-  store->create_record(key, as_bytes(std::string(kMebibyte, 'a')));
+  store->create_record(key, as_bytes(std::string(5 * kMebibyte, 'a')));  // It exceeds the reserve.
   store_disk.set_capacity(store_disk.get_used_bytes());
 
   ArchiveMonitor monitor(get_agent().context, *store, [](ObjectStore&) {});

@@ -66,8 +66,7 @@ TEST_P(ShardDiskTest, DeletionFreesAFullDiskAndSparesPulledContent) {
   ShardUsage usage;
   usage.add_content(entries.front().content);
   archive.disk.set_capacity(archive.disk.get_used_bytes());
-  delete_shards(
-      *archive.store, entries, WallTime(1s), [&] { return usage; }, [](const auto&...) { ADD_FAILURE(); });
+  delete_shards(*archive.store, entries, WallTime(1s), [&] { return usage; });
   EXPECT_THAT(archive.read_shards(), testing::IsEmpty());
   EXPECT_THAT(list_shard_deletions(*archive.store), testing::SizeIs(1));
   EXPECT_TRUE(archive.read_bytes(entries.front()) == pulled_bytes);

@@ -151,11 +151,8 @@ class ShardFaultRun {
     deletions.reserve(entries.size());
     for (const ShardEntry& entry : entries)
       deletions.push_back(&deletions_.emplace_back(Operation{entry.object, entry.put_time.value()}));
-    record_operations(deletions, [&] {
-      delete_shards(
-          store, entries, WallTime(1s), [&] { return get_usage(store); },
-          [](const auto&...) { ADD_FAILURE(); });
-    });
+    record_operations(deletions,
+                      [&] { delete_shards(store, entries, WallTime(1s), [&] { return get_usage(store); }); });
   }
 
   static Sha256Digest hash_file(ObjectStore& store, const Content& content, const std::string& object) {

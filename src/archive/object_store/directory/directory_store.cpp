@@ -25,11 +25,6 @@ constexpr int kRenameAttemptCount = 2;
 constexpr const char* kStagedDirectoryName = "object";
 constexpr const char* kAlternativeStagedDirectoryName = "object-directory";
 
-bool is_published_key(const std::string& key) {
-  const Path root = *Path(key).begin();
-  return root == "objects" || root == "inbox" || root == kRecoveredKey;
-}
-
 // Whether the error means that files vanished or changed while they were read.
 bool is_concurrent_change(const Error& error) {
   return error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kInvalidArgument;
@@ -106,7 +101,8 @@ class DirectoryStore final : public ObjectStore {
       hasher.append_bytes(part);
       writer->write_part(/*part_index=*/0, offset, part);
     });
-    read_object(source.descriptor, [&](ByteView bytes) { assembler.append_bytes(bytes); });
+    read_path(get_staged_path(source), source.descriptor,
+              [&](ByteView bytes) { assembler.append_bytes(bytes); });
     assembler.flush_chunk();
     if (hasher.get_digest() != descriptor.sha256)
       throw Error(ErrorCode::kUnavailable, "{} was modified", format_location(source.descriptor.key));

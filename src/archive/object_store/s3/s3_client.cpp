@@ -164,7 +164,7 @@ S3Response S3Client::send_request(const S3Request& request) {
     }
     const bool is_last_attempt =
         attempt_count == kMaximumAttemptCount || std::chrono::steady_clock::now() > deadline;
-    if (!is_transient(response) || is_last_attempt) return response;
+    if (!is_transient(response) || is_storage_exhausted(response) || is_last_attempt) return response;
     std::this_thread::sleep_for(kInitialRetryDelay * (1 << (attempt_count - 1)));
   }
 }

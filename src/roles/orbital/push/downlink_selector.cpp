@@ -48,6 +48,7 @@ DownlinkSelector::DownlinkSelector(NodeContext& context, PeerTable& peers, Messa
   schedule_.rank_observers.add_observer(std::bind_front(&DownlinkSelector::offer_entry, this));
   peers_.contact_observers.add_observer([this](NodeId, ContactState) { offer_all_entries(); });
   schedule_.withholding_observers.add_observer([this] { offer_all_entries(); });
+  peers_.pause_observers.add_observer([this] { offer_all_entries(); });
   bypass.change_observers.add_observer([this] { offer_all_entries(); });
   context.link_obstacles.change_observers.add_observer([this] { offer_all_entries(); });
   context.link_obstacles.grant_observers.add_observer([this] { handle_grant_change(); });
@@ -129,6 +130,9 @@ std::vector<const CustodyEntry*> DownlinkSelector::list_waiting_pushes() const {
       ranges -= progress.claim.ranges | progress.in_flight;
       if (peers_.is_open(peer)) ranges -= progress.unconfirmed;
     }
+    const auto is_paused = [&](NodeId station) { return peers_.is_push_paused(station, entry.manifest); };
+    if (!peers_.get_open_peers().empty() && std::ranges::all_of(peers_.get_open_peers(), is_paused))
+      ranges.clear();
     // The last one stands for those that are not examined.
     if (!ranges.empty() || (ids.size() == kExaminedPushCount && id == ids.back())) pushes.push_back(&entry);
   }
@@ -144,6 +148,11 @@ void DownlinkSelector::handle_grant_change() {
       flows_.get_flow(station).discard_read_ahead();
   }
   offer_all_entries();
+}
+
+bool DownlinkSelector::may_send_payload(const CustodyEntry& entry, NodeId station) const {
+  return entry.direction == Direction::kPush && may_start_ranges(station) &&
+         !peers_.is_push_paused(station, entry.manifest);
 }
 
 void DownlinkSelector::offer_entry(const CustodyEntry& entry) {
@@ -189,7 +198,7 @@ const Manifest* DownlinkSelector::select_manifest(const CustodyEntry& entry, Nod
 }
 
 IntervalSet DownlinkSelector::select_ranges(const CustodyEntry& entry, NodeId station) const {
-  if (entry.direction != Direction::kPush || !may_start_ranges(station)) return {};
+  if (!may_send_payload(entry, station)) return {};
   IntervalSet ranges = ledger_.get_held_ranges(entry) - entry.get_progress(station).claim.provisional;
   for (const auto& [peer, progress] : entry.peers) {
     ranges -= progress.claim.ranges | progress.in_flight | progress.unconfirmed;
@@ -198,7 +207,7 @@ IntervalSet DownlinkSelector::select_ranges(const CustodyEntry& entry, NodeId st
 }
 
 IntervalSet DownlinkSelector::select_fallback_ranges(const CustodyEntry& entry, NodeId station) const {
-  if (entry.direction != Direction::kPush || !may_start_ranges(station)) return {};
+  if (!may_send_payload(entry, station)) return {};
   const bool is_merge_overdue = peers_.is_open(station) && peers_.get_state_age(station) >= kMergeTimeout;
   IntervalSet blind;
   IntervalSet cut_off;

@@ -39,6 +39,7 @@ class DownlinkSelector {
   void handle_grant_change();
   void offer_all_entries();
   void repeat_blind_manifests();
+  bool may_send_payload(const CustodyEntry& entry, NodeId station) const;
   void offer_entry(const CustodyEntry& entry);
   void resend_missing_manifests(NodeId gateway, const CustodySignal& gateway_reply);
 

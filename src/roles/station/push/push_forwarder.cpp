@@ -67,7 +67,7 @@ PushForwarder::PushForwarder(NodeContext& context, PeerTable& peers, Ledger& led
   receiver.stored_observers.add_observer(std::bind_front(&PushForwarder::handle_stored_fragment, this));
   ledger_.drop_observers.add_observer(std::bind_front(&PushForwarder::handle_dropped_ranges, this));
   ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
-    set_pinned_bytes(entry.id, 0);
+    set_retained_bytes(entry.id, 0);
     unforwarded_bytes_.set_bytes(entry.id, 0);
     update_slow_detector();
     pin_candidates_.erase(entry.id);
@@ -75,6 +75,10 @@ PushForwarder::PushForwarder(NodeContext& context, PeerTable& peers, Ledger& led
     urgencies_.remove_file(entry.id);
   });
   topology.reachability_observers.add_observer([this] { scan_.start(); });
+  peers.pause_observers.add_observer([this] {
+    scan_.start();
+    signals_.broadcast_status();
+  });
   peers.status_observers.add_observer([this](NodeId, const PeerStatus&) { update_slow_detector(); });
   peers.ownership_observers.add_observer([this] { signals_.broadcast_status(); });
 }
@@ -95,12 +99,23 @@ std::uint64_t PushForwarder::get_pinnable_bytes() const {
   const std::uint64_t transit_bytes =
       std::max({std::min(compute_capacity_bytes(downlink, kTransitTime), maximum_transit_bytes),
                 capacity_bytes / 8, kMinimumTransitBytes});
-  return subtract_saturating(capacity_bytes, transit_bytes + pinned_bytes_.get_total());
+  return subtract_saturating(capacity_bytes, transit_bytes + retained_bytes_.get_total());
 }
 
-void PushForwarder::set_pinned_bytes(const TransferId& id, std::uint64_t size_bytes) {
-  pinned_bytes_.set_bytes(id, size_bytes);
-  storage_.set_pinned_bytes(pinned_bytes_.get_total());
+bool PushForwarder::is_paused(const CustodyEntry& entry) const {
+  return peers_.is_push_paused(peers_.select_gateway(entry.orbital_node), entry.manifest);
+}
+
+// Paused ranges stay for an unknown time, like pinned ones, so they must not take the transit storage either.
+void PushForwarder::update_retained_bytes(const CustodyEntry& entry) {
+  const IntervalSet& pinned = pins_.get(entry.id).pinned;
+  set_retained_bytes(entry.id, is_paused(entry) ? (pinned | get_unforwarded_ranges(entry)).count_bytes()
+                                                : pinned.count_bytes());
+}
+
+void PushForwarder::set_retained_bytes(const TransferId& id, std::uint64_t size_bytes) {
+  retained_bytes_.set_bytes(id, size_bytes);
+  storage_.set_pinned_bytes(retained_bytes_.get_total());
 }
 
 std::uint64_t PushForwarder::count_handover_bytes() const {
@@ -172,8 +187,11 @@ std::optional<Duration> PushForwarder::compute_nominal_delay() const {
 
 void PushForwarder::update_entry(const CustodyEntry& entry) {
   if (entry.direction == Direction::kPush) {
-    const std::uint64_t unforwarded_bytes = get_unforwarded_ranges(entry).count_bytes();
-    set_pinned_bytes(entry.id, pins_.get(entry.id).pinned.count_bytes());
+    // A paused push is no backlog: no other station would deliver it sooner, so its source must not resend
+    // it.
+    const std::uint64_t unforwarded_bytes =
+        is_paused(entry) ? 0 : get_unforwarded_ranges(entry).count_bytes();
+    update_retained_bytes(entry);
     if (unforwarded_bytes > 0 && unforwarded_bytes_.get_total() == 0) {
       meter_.record_backlog_start(context_.get_time());
       has_outage_backlog_ = false;
@@ -294,9 +312,10 @@ IntervalSet PushForwarder::get_unreplicated_ranges(const CustodyEntry& entry) co
   // These ranges occupy transit storage until another station pins them again.
   IntervalSet retained = get_lost_pins(context_, topology_, entry);
   if (!retained.empty()) retained &= ledger_.get_held_ranges(entry) - pins_.get(entry.id).pinned;
-  if (is_archive_available && !is_handover) return retained;
+  if (is_archive_available && !is_handover && !is_paused(entry)) return retained;
   IntervalSet required = ledger_.get_held_ranges(entry);
-  if (is_handover) required &= pins_.get(entry.id).pinned;
+  // The source of a paused push keeps the second copy of what is not pinned.
+  if (is_handover || is_archive_available) required &= pins_.get(entry.id).pinned;
   required -= entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
     if (!topology_.is_live(peer)) return IntervalSet();
     if (context_.is_gateway(peer)) return is_handover ? IntervalSet() : progress.claim.ranges;
@@ -331,7 +350,7 @@ void PushForwarder::pin_ranges(const CustodyEntry& entry, const IntervalSet& ran
   Pins& pins = pins_.edit(entry);
   pins.pinned |= ranges;
   pins.evicted -= ranges;
-  set_pinned_bytes(entry.id, pins.pinned.count_bytes());
+  update_retained_bytes(entry);
 }
 
 void PushForwarder::pin_replicated_ranges() {
@@ -369,6 +388,7 @@ const Manifest* PushForwarder::select_manifest(const CustodyEntry& entry, NodeId
 IntervalSet PushForwarder::select_ranges(const CustodyEntry& entry, NodeId peer) const {
   if (peer != peers_.select_gateway(entry.orbital_node))
     return replicator_.select_ranges(entry, peer, get_unreplicated_ranges(entry));
+  if (is_paused(entry)) return {};
   return omit_growing_runs(entry, get_unforwarded_ranges(entry) - entry.get_progress(peer).claim.ranges);
 }
 

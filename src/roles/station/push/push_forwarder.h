@@ -36,6 +36,7 @@ class PushForwarder {
   // forwards at a plausible rate, and otherwise nullopt.
   std::optional<Duration> compute_nominal_delay() const;
 
+  bool is_paused(const CustodyEntry& entry) const;  // By its gateway, for lack of space.
   std::uint64_t get_pinnable_bytes() const;
   std::uint64_t get_backlog_bytes() const;
   // What this station must keep during a drain: no gateway has it, or it is pinned and no other station has.
@@ -73,7 +74,8 @@ class PushForwarder {
   IntervalSet get_pin_candidates(const CustodyEntry& entry) const;
   void pin_ranges(const CustodyEntry& entry, const IntervalSet& ranges);
   void pin_replicated_ranges();
-  void set_pinned_bytes(const TransferId& id, std::uint64_t size_bytes);
+  void update_retained_bytes(const CustodyEntry& entry);
+  void set_retained_bytes(const TransferId& id, std::uint64_t size_bytes);
 
   NodeContext& context_;
   PeerTable& peers_;
@@ -88,7 +90,7 @@ class PushForwarder {
   bool is_archive_stalled_ = false;  // Gateways are in contact, but none accepts data.
   MonotonicTime recovery_end_time_;  // Until then the measured rate includes such a stall.
   bool is_draining_;
-  ByteTotal pinned_bytes_;
+  ByteTotal retained_bytes_;  // Pinned or paused.
   ByteTotal unforwarded_bytes_;
   ForwardingMeter meter_;
   SlowForwardingDetector slow_detector_;
