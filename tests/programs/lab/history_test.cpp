@@ -181,9 +181,8 @@ file_deletion time=2.551 node=archive-1 row=1 kept_count=0
   EXPECT_EQ(violation, std::nullopt);
 }
 
-// Expected to fail: no node and no record knows rows 1 and 2, so their bases look like those of pending
-// pushes.
-TEST(OpenHistoryTest, KnownIssueBasesOfForgottenPushesRemain) {
+// No node and no record knows rows 1 and 2.
+TEST(BaseHistoryTest, BasesOfForgottenPushesAreRemoved) {
   const std::optional<std::string> violation = find_violation_in_any_timing(R"(
 settings seed=1 duration=21.919 drain=1800 must_drain=true mtu=1280 ground_loss_fraction=0.1
 drain_passes
@@ -198,7 +197,7 @@ event action=wipe time=1.383 node=sat-1 duration=0.1
 event action=wipe time=10.091 node=archive-1 duration=0.331
 store_fault type=expiry time=10.091 snapshot_time=4.801 duration=6.781
 )");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "still has the bases");
+  EXPECT_EQ(violation, std::nullopt);
 }
 
 TEST(MirrorHistoryTest, EachGatewayListsAFailedPushWithoutAManifest) {

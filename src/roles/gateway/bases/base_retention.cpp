@@ -1,5 +1,6 @@
 #include "roles/gateway/bases/base_retention.h"
 
+#include "archive/publication/publication_log.h"
 #include "archive/shards/shard_names.h"
 #include "archive/status/status_text.h"
 #include "format/manifest/restore_path.h"
@@ -59,6 +60,19 @@ std::optional<TransferStatus> find_push_of_base(const Catalog& catalog, CatalogQ
   return find_final_push(catalog, query, key);
 }
 
+// Whether a file below objects/ has the sequence number and the content of the base. It reads that file.
+bool has_visible_copy(ObjectStore& store, const std::string& owner_name, const BaseKey& key) {
+  const Path directory = Path(format_object_key("objects/" + owner_name, key.stream, key.sequence, "file")).parent_path();
+  return std::ranges::any_of(store.list_children(directory), [&](const std::string& name) {
+    try {
+      return has_object(store, {directory / name, key.sha256, /*is_directory=*/true});
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kUnavailable) throw;
+      return false;  // An unreadable file must not stop the collection of other bases.
+    }
+  });
+}
+
 bool is_file_deleted(ObjectStore& store, const TransferStatus& file, WallTime now) {
   return file.is_deleted || (file.final_time < now - kUnrecordedDeletionDelay &&
                              !store.find_absent_objects({format_file_key(file)}).empty());
@@ -105,11 +119,15 @@ StreamRetention compute_pushed_retention(ObjectStore& store, const Catalog& cata
                            .stream = stream,
                            .states = {TransferState::kVisible}};
   std::vector<std::pair<BaseKey, TransferStatus>> pushes;
+  std::vector<BaseKey> unrecorded_keys;
   const std::vector<BaseKey> keys = BaseStore(store, "objects/" + owner_name, stream).list_bases();
   for (const BaseKey& key : keys) {
     if (is_pulled_base(key.sequence)) continue;
-    if (std::optional<TransferStatus> push = find_push_of_base(catalog, query, key))
+    if (std::optional<TransferStatus> push = find_push_of_base(catalog, query, key)) {
       pushes.emplace_back(key, *std::move(push));
+    } else {
+      unrecorded_keys.push_back(key);
+    }
   }
   // This is read last, so that it covers each of `pushes`.
   const std::vector<TransferStatus> files = list_recent_files(catalog, query);
@@ -120,6 +138,11 @@ StreamRetention compute_pushed_retention(ObjectStore& store, const Catalog& cata
                             .has_bases = !keys.empty()};
   for (const BaseKey& key : keys) {
     if (is_pulled_base(key.sequence)) retention.candidates.push_back({{key}});  // Its node has resent it.
+  }
+  // No pending push has a sequence number below that of a visible one, so the records of these bases are lost.
+  for (const BaseKey& key : unrecorded_keys) {
+    if (checkpoint != files.end() && key.sequence < checkpoint->sequence && has_visible_copy(store, owner_name, key))
+      retention.candidates.push_back({{key}});
   }
   for (const auto& [key, push] : pushes) {
     const auto file = std::ranges::find(files, key.sequence, &TransferStatus::sequence);
