@@ -23,7 +23,7 @@ A gateway that was upgraded on a full disk had no reserve for its catalog, and c
 gives a gateway's catalog half of the journal's reserve. Doing so in orbit too deadlocked a node with a long queue (`upgraded_orbital_reserve`, by the `intake` tester, a model).
 
 **Open.** If 0.3.0 has spent that reserve too, no block is free and every file holds data. Freeing any of it safely takes a commit, which takes a block.
-One case of `test_gateway_prunes_after_a_restart_on_a_full_disk` is expected to fail.
+That is so on an orbital node. A gateway that shares the disk with its store frees it with `prune`, which then needs no write; while its catalog is unwritable, the first `prune` can keep a file too many.
 
 **Cost.** 12 MiB of each disk, or more with a long queue. On a full disk a commit can wait for a running compaction, and compactions write up to 8 times as much as commits.
 

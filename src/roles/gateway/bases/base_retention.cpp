@@ -62,7 +62,8 @@ std::optional<TransferStatus> find_push_of_base(const Catalog& catalog, CatalogQ
 
 // Whether a file below objects/ has the sequence number and the content of the base. It reads that file.
 bool has_visible_copy(ObjectStore& store, const std::string& owner_name, const BaseKey& key) {
-  const Path directory = Path(format_object_key("objects/" + owner_name, key.stream, key.sequence, "file")).parent_path();
+  const Path directory =
+      Path(format_object_key("objects/" + owner_name, key.stream, key.sequence, "file")).parent_path();
   return std::ranges::any_of(store.list_children(directory), [&](const std::string& name) {
     try {
       return has_object(store, {directory / name, key.sha256, /*is_directory=*/true});
@@ -139,9 +140,11 @@ StreamRetention compute_pushed_retention(ObjectStore& store, const Catalog& cata
   for (const BaseKey& key : keys) {
     if (is_pulled_base(key.sequence)) retention.candidates.push_back({{key}});  // Its node has resent it.
   }
-  // No pending push has a sequence number below that of a visible one, so the records of these bases are lost.
+  // No pending push has a sequence number below that of a visible one, so the records of these bases are
+  // lost.
   for (const BaseKey& key : unrecorded_keys) {
-    if (checkpoint != files.end() && key.sequence < checkpoint->sequence && has_visible_copy(store, owner_name, key))
+    if (checkpoint != files.end() && key.sequence < checkpoint->sequence &&
+        has_visible_copy(store, owner_name, key))
       retention.candidates.push_back({{key}});
   }
   for (const auto& [key, push] : pushes) {
