@@ -72,6 +72,11 @@ satellite whose outbox has an older history. A selector that spans satellites wo
 
 I expected the pull of a deleted sequence number to be refused, like an unknown one. It is `failed`, and blocks its stream until it is abandoned.
 
+## Checking the tests
+
+I removed 14 mechanisms one at a time, such as the barrier, the copy before an overwrite and the agreement on SIGTERM. Without that agreement, the
+test's job did not finish. One removal passed: `restore()` need not wait for a small push, which wins the race. That test now has a large one behind a closed link.
+
 ## Not tested
 
 conda-forge has DeepSpeed only as a CUDA build for PyTorch 2.3, so it has no hook. Nothing here ran on a GPU or with NCCL. Trainer's own FSDP mode was not run;

@@ -155,7 +155,8 @@ def _pull_newest_checkpoint(source_nodes: list[str]) -> Transfer | None:
     transfer = client.wait(selected["id"])
     for pull in _list_transfers(client, restore_stream, "pull", "visible"):
         if pull["id"] != transfer["id"] and not pull["is_deleted"]:
-            client.run_command("rm", pull["id"])
+            with contextlib.suppress(CommandError):  # An earlier restore that stays only costs space.
+                client.run_command("rm", pull["id"])
     return transfer
 
 

@@ -57,6 +57,15 @@ def test_killed_job_resumes_on_another_satellite_with_the_same_weights(fleet, sc
     assert_steps_archived(fleet, (6, 8), "sat-02")
 
 
+def test_trainer_resumes_after_rotation_has_deleted_its_last_whole_checkpoint(fleet):
+    fleet.start_ranks("trainer_job.py", KILL_STEP=6, KILL_AFTER_DELETION="output/checkpoint-4").wait(None)
+    assert [path.name for path in (fleet.get_job_directory() / "output").iterdir()] == ["checkpoint-6"]
+
+    assert parse_result(fleet.start_ranks("trainer_job.py").wait())[1] == 4
+
+    assert_steps_archived(fleet, STEPS)
+
+
 def test_trainer_commits_sigterm_checkpoint_and_final_model(fleet):
     fleet.kill_node("sat-01")
     job = fleet.start_ranks("trainer_job.py", "--restore-from", "none", SIGTERM_STEP=3)

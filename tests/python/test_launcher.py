@@ -148,6 +148,18 @@ def test_hook_links_a_reused_name_instead_of_copying_it(fleet):
     assert (fleet.get_job_directory() / "last" / "weights").stat().st_nlink == 2
 
 
+def test_keep_latest_supersedes_and_limit_holds_the_job(fleet):
+    fleet.kill_node("sat-01")
+    source = SAVE + "\n        for step in 1, 2, 3: save(f'step-{step}')"
+    fleet.start_script(source, "--keep-latest=1", "--timeout=0").wait(expected_status=1)
+    job = fleet.start_script(SAVE + "\n        save('step-4'); print('SAVED')", "--limit=1")
+    job.wait_for_output("is full; waiting")
+    assert "SAVED" not in job.read_output()
+    fleet.restart_node("sat-01")
+    job.wait()
+    assert fleet.list_archived_names() == ["step-3", "step-4"]
+
+
 def test_undrained_outbox_fails_the_job_and_the_next_launch_drains_it(fleet):
     fleet.kill_node("sat-01")
     source = SAVE + "\n        save('step-1')\n        log = open('log', 'w'); log.write('buffered')"
@@ -263,7 +275,7 @@ def test_restore_of_an_intact_checkpoint_needs_no_node(fleet):
 
 
 @pytest.mark.parametrize("damage", ["overwritten", "deleted", "truncated_record"])
-def test_restore_waits_for_the_push_of_a_checkpoint_that_is_gone(fleet, damage):
+def test_restore_pulls_a_checkpoint_that_is_gone(fleet, damage):
     save_checkpoints(fleet, "step-1")
     fleet.list_archive()
     fleet.kill_node("sat-01")
@@ -278,6 +290,18 @@ def test_restore_waits_for_the_push_of_a_checkpoint_that_is_gone(fleet, damage):
         (directory / ".obt/sat-01/run/.job/newest.json").write_text("")
     fleet.restart_node("sat-01")
     assert restore_weights(fleet) == "step-2"
+
+
+def test_restore_waits_until_the_newest_push_is_visible(fleet):
+    save_checkpoints(fleet, "step-1")
+    fleet.list_archive()
+    fleet.run_command("sat-01", "inhibit")
+    source = "\n        save('step-2', os.urandom(20_000_000).hex()); shutil.rmtree('step-2')"
+    fleet.start_script(SAVE + source).wait()
+    job = fleet.start_script("obt.restore()")
+    job.wait_for_output("needs a contact")
+    fleet.run_command("sat-01", "inhibit", "--cancel")
+    assert re.search("resuming from .*/step-2", job.wait())
 
 
 def test_restore_of_a_new_job_returns_none_but_a_later_launch_asks_again(fleet):
@@ -344,7 +368,7 @@ def test_restore_continues_the_pull_of_a_killed_launch(fleet):
     output = fleet.start_script("obt.restore()", node="sat-02").wait()
 
     pull_id = re.search(r"obt status (\w+)", first_job.read_output())[1]
-    assert pull_id in output
+    assert fleet.run_json("sat-02", "status", pull_id)["state"] == "visible"
     assert hash_files(Path(re.search(r"resuming from (\S+)", output)[1])) == hash_files(archived_path)
 
 

@@ -23,6 +23,8 @@ def inject_write_faults(step):
     if is_last_rank:
         time.sleep(0.5)
     if is_last_rank and step == int(os.environ.get("KILL_STEP", -1)):
+        while os.path.exists(os.environ.get("KILL_AFTER_DELETION", "")):
+            time.sleep(0.05)
         for path in Path().glob("rank-*.pid"):
             if int(path.read_text()) != os.getpid():
                 os.kill(int(path.read_text()), signal.SIGKILL)
