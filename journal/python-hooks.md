@@ -77,6 +77,12 @@ I expected the pull of a deleted sequence number to be refused, like an unknown 
 I removed 14 mechanisms one at a time, such as the barrier, the copy before an overwrite and the agreement on SIGTERM. Without that agreement, the
 test's job did not finish. One removal passed: `restore()` need not wait for a small push, which wins the race. That test now has a large one behind a closed link.
 
+Two runs of the suite had one failure each. The one whose log I kept had a rank abort at exit, with "terminate called without an active exception". I first
+suspected a port collision. The cause is in PyTorch: while a model references the process group, `destroy_process_group()` leaves gloo's threads running, and
+one that takes the GIL during Python's finalization aborts the process. With those threads at idle priority, a script without this package aborted in 44 of 77 runs,
+in 46 of 69 with a final `barrier()`, and in 0 of 74 once it deleted the model. The hooks put a collective near each job's end, so an exit handler now waits for
+those threads. With that handler, the first script aborted in 0 of 136 runs, against 42 of 75 beside it without.
+
 ## Not tested
 
 conda-forge has DeepSpeed only as a CUDA build for PyTorch 2.3, so it has no hook. Nothing here ran on a GPU or with NCCL. Trainer's own FSDP mode was not run;

@@ -1,6 +1,7 @@
 """`python -m obt`: checks the options, and replaces itself with the job, whose signals stay its own."""
 
 import argparse
+import atexit
 import json
 import os
 import subprocess
@@ -10,7 +11,7 @@ from pathlib import Path
 from .client import EXIT_USAGE, ObtError, find_program, format_options, print_message
 from .drainer import Drainer
 from .hooks import install_hooks
-from .ranks import get_global_rank
+from .ranks import get_global_rank, wait_for_gloo_threads
 from .settings import Settings, get_settings
 
 
@@ -127,5 +128,6 @@ def launch_job() -> None:
 def initialize_job_process() -> None:
     """Runs at the start of each Python process of the job."""
     install_hooks()
+    atexit.register(wait_for_gloo_threads)
     if get_settings().drainer_process_id == os.getpid():
         Drainer().start()

@@ -1,13 +1,18 @@
 """Synchronizes the ranks that take part in a save."""
 
+import contextlib
 import os
 import sys
+import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, TypeVar
 
 from .client import ObtError
 
 Value = TypeVar("Value")
+
+_GLOO_TIMEOUT_S = 5
 
 
 def get_distributed() -> Any:
@@ -24,6 +29,24 @@ def get_global_rank() -> int:
 def get_world_size() -> int:
     distributed = get_distributed()
     return int(distributed.get_world_size() if distributed else os.environ.get("WORLD_SIZE") or 1)
+
+
+def _is_gloo_thread_runnable() -> bool:
+    for thread_id in os.listdir("/proc/self/task"):
+        with contextlib.suppress(OSError):  # The thread has exited.
+            if b"(pt_gloo_runloop) R" in Path("/proc/self/task", thread_id, "stat").read_bytes():
+                return True
+    return False
+
+
+def wait_for_gloo_threads() -> None:
+    """A gloo thread takes the GIL to release a finished collective's tensors.
+
+    If Python is finalizing by then, the process aborts. A job's last collective is often a hook's.
+    """
+    end_time = time.monotonic() + _GLOO_TIMEOUT_S
+    while _is_gloo_thread_runnable() and time.monotonic() < end_time:
+        time.sleep(0.01)
 
 
 class Ranks:

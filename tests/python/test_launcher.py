@@ -202,6 +202,21 @@ def test_workers_commit_and_do_not_block_the_exit(fleet):
     assert fleet.list_archived_names() == ["spawn-1", "fork-1"]
 
 
+def test_exit_waits_for_a_runnable_gloo_thread(fleet):
+    source = """
+        import hashlib, threading
+        def finish_work():
+            pathlib.Path("/proc/thread-self/comm").write_text("pt_gloo_runloop")
+            has_name.set()
+            hashlib.pbkdf2_hmac("sha256", b"", b"", 300_000)  # It runs without the GIL.
+            os._exit(7)
+        has_name = threading.Event()
+        threading.Thread(target=finish_work, daemon=True).start()
+        has_name.wait()
+    """
+    fleet.start_script(source, RANK=1).wait(expected_status=7)
+
+
 def test_killed_drainer_is_restarted(fleet):
     source = (
         SAVE
