@@ -10,7 +10,7 @@ import pytest
 from archive_cluster import ArchiveCluster, remove_path
 from command_support import write_random_file
 from lab_support import OLD_OBT, wait_until
-from s3_support import FaultyProxy, create_full_store_interceptor, send_request
+from s3_support import FaultyProxy, send_request
 from shard_support import (
     INLINE_BYTES,
     LARGE_BYTES,
@@ -168,14 +168,16 @@ def test_deletion_that_the_store_cannot_record_frees_its_space_and_fails(proxy, 
 
 
 def test_deletion_in_a_full_store_survives_a_disk_loss(proxy, cluster):
-    put_shard(cluster, "shard", INLINE_BYTES)
-    cluster.run_command(
-        "archive-2", "pull", "shard", "--stream", "s", "--to", "sat-01"
-    )  # It keeps the content.
+    put_shard(cluster, "shard")
     wait_for_collection(cluster)
-    proxy.intercept_request = create_full_store_interceptor(cluster.store)
+    fillers = list(cluster.store.glob("reserve/*"))
+    # The space of the shard itself does not suffice.
+    proxy.intercept_request = lambda request, body: (
+        refuse_every_write(request, body) if all(path.exists() for path in fillers) else None
+    )
     cluster.run_command("archive-2", "rm", "shards/shard")
     cluster.wipe_node("archive-2")
+    proxy.intercept_request = lambda request, body: None
     cluster.start_nodes("archive-2")
     assert len(cluster.run_json("archive-2", "shards", "--deleted")["shards"]) == 1
     assert len(list_version_records(cluster.store, "shard", ".deleted")) == 1
