@@ -138,6 +138,13 @@ TEST_P(CompactCrosslinkTest, SourcesFillAPassThatIsOffItsPlannedRate) {
   }
 }
 
+TEST_P(CompactCrosslinkTest, FastCrosslinksMakeUpForTheirLoss) {
+  add_transfer(add_chain(6).back(), 40s);
+  for (ScenarioCrosslink& crosslink : scenario.crosslinks) crosslink.loss_fraction = 0.05;
+  add_pass(kStation, 1s, 31s);
+  EXPECT_GT(*run_fleet().metrics.downlink.get_efficiency(), 0.88);
+}
+
 TEST_P(CompactCrosslinkTest, SourceUsesPassesInBothDirectionsOfARing) {
   const std::vector<NodeId> chain = add_chain(4, /*mbps=*/9);
   add_pass(kStation, 1s, 20s);

@@ -6,7 +6,9 @@ namespace {
 constexpr Duration kUsagePeriod = 400ms;
 constexpr int kRampUpPeriodCount = 4;       // A source needs this long to find its rate after a handover.
 constexpr double kRateLimitHeadroom = 0.1;  // Of the capacity.
-constexpr double kCapacityProbeRatio = 1.3;
+constexpr double kLimitRatioGrowth = 1.3;   // In each period, as is the next.
+constexpr double kLimitRatioDecay = 0.98;
+constexpr double kLimitRatioOfTraffic = 2;  // At most.
 // With less traffic, a queue is more likely a change of the path's delay.
 constexpr double kLowestQueuingFraction = 0.25;
 // Of the capacity, in each second. On a full link, a source's rate does not show what it could use alone.
@@ -35,12 +37,13 @@ void PassArbiter::measure_usage(MonotonicTime now) {
   double total_mbps = 0;
   for (const auto& [id, source] : sources_) total_mbps += get_mbps(source);
   const double capacity_mbps = planned_rate_.to_mbps();
-  const bool has_queue =
-      std::exchange(queue_balance_, 0) > 0 && total_mbps > kLowestQueuingFraction * capacity_mbps;
+  const bool is_busy = total_mbps > kLowestQueuingFraction * capacity_mbps;
+  const bool has_queue = std::exchange(queue_balance_, 0) > 0 && is_busy;
   const bool is_full = has_queue || total_mbps >= kFullLinkFraction * capacity_mbps;
-  excess_period_count_ =
-      !has_queue && total_mbps > limit_ratio_ * capacity_mbps ? excess_period_count_ + 1 : 0;
-  if (excess_period_count_ > 1) limit_ratio_ *= kCapacityProbeRatio;
+  queue_free_period_count_ = is_busy && !has_queue ? queue_free_period_count_ + 1 : 0;
+  limit_ratio_ *= queue_free_period_count_ > 2 ? kLimitRatioGrowth : kLimitRatioDecay;
+  limit_ratio_ =
+      std::clamp(limit_ratio_, 1.0, kLimitRatioOfTraffic * std::max(1.0, total_mbps / capacity_mbps));
   ungranted_mbps_ = 0;
   for (auto& [id, source] : sources_) {
     if (!source.is_granted) ungranted_mbps_ += get_mbps(source);

@@ -42,10 +42,11 @@ class PassArbiter {
   std::map<NodeId, Source> sources_;
   BitRate planned_rate_;
   MonotonicTime period_start_;
-  int queue_balance_ = 0;        // The updates of this period with a queue, minus those without.
-  int excess_period_count_ = 0;  // In succession, in which the limits left no queue.
-  double limit_ratio_ = 1;       // It rises on a link that is faster than its plan.
-  double ungranted_mbps_ = 0;    // Mostly the feedback for the other direction.
+  int queue_balance_ = 0;            // The updates of this period with a queue, minus those without.
+  int queue_free_period_count_ = 0;  // In succession, with traffic.
+  // Of the limits to the planned rate. It rises if the link is faster, or if crosslinks lose packets.
+  double limit_ratio_ = 1;
+  double ungranted_mbps_ = 0;  // Mostly the feedback for the other direction.
 };
 
 }  // namespace obt
