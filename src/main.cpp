@@ -23,6 +23,7 @@ void register_commands(Command root) {
 
   const Command plan = root.add_subcommand("plan", "Compute, import, check, load and forecast contact plans");
   register_plan_passes_command(plan);
+  register_plan_crosslinks_command(plan);
   register_plan_schedule_command(plan);
   register_plan_import_command(plan);
   register_plan_file_commands(plan);

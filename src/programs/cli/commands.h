@@ -21,6 +21,7 @@ void register_node_commands(Command root);
 void register_token_commands(Command root);
 
 void register_plan_passes_command(Command plan);
+void register_plan_crosslinks_command(Command plan);
 void register_plan_schedule_command(Command plan);
 void register_plan_import_command(Command plan);
 void register_plan_file_commands(Command plan);
