@@ -45,7 +45,6 @@ HttpResponse abandon_transfer(const ApiCall& call) {
   if (const auto status = targets_predecessors ? std::nullopt : abandon_unlisted_restore(call))
     return make_json_response(describe_transfer(*status, call.get_name_lookup(), call.token));
   if (call.get_transfer().is_missing && !targets_predecessors) {
-    call.check_gateway_releases();
     // A file that has returned meanwhile must not be deleted.
     if (const TransferStatus file = call.get_transfer(); file.is_missing)
       return delete_published_file(call, file);
@@ -105,7 +104,6 @@ HttpResponse set_inhibited(const ApiCall& call) {
 HttpResponse decommission_node(const ApiCall& call) {
   const NodeId node = call.get_node_parameter();
   if (node == kNoNode) throw Error(ErrorCode::kInvalidArgument, "the parameter node is required");
-  call.check_gateway_releases();
   const auto error = call.node.call_engine<std::optional<Error>>(
       [&](Engine& engine, const auto& callback) { engine.decommission_node(node, callback); });
   if (error) throw Error(*error);

@@ -252,7 +252,6 @@ HttpResponse verify_content(const ApiCall& call) {
 }
 
 HttpResponse delete_file(const ApiCall& call) {
-  call.check_gateway_releases();
   wait_for_shared_paths(call);
   return delete_published_file(call, get_published_transfer(call));
 }
@@ -283,7 +282,6 @@ HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& fi
 }
 
 HttpResponse prune_files(const ApiCall& call) {
-  call.check_gateway_releases();
   reject_empty_parameter(call.request.target);
   const bool selects_vanished = get_boolean_parameter(call.query, "vanished");
   if ((call.query.contains("keep") || call.query.contains("older_than")) == selects_vanished)
@@ -346,7 +344,6 @@ HttpResponse prune_files(const ApiCall& call) {
 }
 
 HttpResponse accept_store(const ApiCall& call) {
-  call.check_gateway_releases();
   const auto error = call.node.call_engine<std::optional<Error>>(
       [](Engine& engine, const auto& callback) { engine.accept_store(callback); });
   if (error) throw Error(*error);

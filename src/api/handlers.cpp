@@ -59,20 +59,6 @@ void ApiCall::wait_until_caught_up(bool ends_if_store_is_full) const {
   }
 }
 
-void ApiCall::check_gateway_releases() const {
-  const NodeSnapshot snapshot = get_snapshot();
-  const std::vector<NodeId> gateways =
-      node.read_cluster([](const ClusterConfig& cluster) { return cluster.list_nodes(Role::kArchive); });
-  for (const NodeSummary& summary : snapshot.nodes) {
-    if (!summary.version.empty() || std::ranges::count(gateways, summary.node) == 0) continue;
-    const auto link = std::ranges::find(snapshot.links, summary.node, &LinkStatus::peer);
-    if (link == snapshot.links.end() || link->state != ContactState::kOpen) continue;
-    throw Error(ErrorCode::kInvalidArgument,
-                "{} runs a release before 0.3.0, and would ignore this command; upgrade or stop it first",
-                get_name_lookup()(summary.node));
-  }
-}
-
 NodeNameLookup ApiCall::get_name_lookup() const {
   return [&node = node](NodeId id) {
     return node.read_cluster([id](const ClusterConfig& cluster) {

@@ -27,8 +27,6 @@ struct ApiCall {
   // Throws kUnavailable after a timeout. Catching up can need a write, so a request that frees space sets
   // ends_if_store_is_full, and must then tolerate an incomplete catalog. That applies only in epoch 0.
   void wait_until_caught_up(bool ends_if_store_is_full = false) const;
-  void check_gateway_releases()
-      const;  // Throws if a running gateway would ignore the logs of commands and deletions.
   NodeNameLookup get_name_lookup() const;
   NodeId get_node_parameter() const;    // kNoNode if `node` is absent.
   TransferStatus get_transfer() const;  // Throws kNotFound.
@@ -100,7 +98,6 @@ HttpResponse list_files(const ApiCall& call);
 HttpResponse download_content(const ApiCall& call);
 HttpResponse verify_content(const ApiCall& call);
 HttpResponse delete_file(const ApiCall& call);
-// The part of that which follows check_gateway_releases().
 HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& file);
 HttpResponse prune_files(const ApiCall& call);
 HttpResponse accept_store(const ApiCall& call);

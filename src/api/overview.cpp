@@ -136,10 +136,6 @@ void find_node_problems(Overview& overview) {
     if (node.node != overview.get_self() && overview.snapshot.out_of_service_nodes.contains(node.node))
       continue;
     overview.problems.add_reported_problems(node.node, select_reported_problems(overview, node));
-    // An older version does not report this problem itself.
-    if (const auto problem =
-            node.version.empty() ? find_storage_problem(node, overview.roles.at(node.node)) : std::nullopt)
-      overview.problems.add_problem(kStorageNearlyFull, {"", node.node, problem->message, problem->remedy});
   }
 }
 

@@ -84,7 +84,6 @@ std::vector<Bytes> create_seed_inputs() {
           encode_message(StatusList{{status}}),
           encode_message(ChainReport{{{{1}}, {{2}, {{3}}}}}),
           encode_message(ChainNotice{{{1}, {{2}}, {{3}}}}),
-          encode_message(PredecessorAbandonment{id}),
           encode_message(StalledPullList{{{manifest.id}}}),
           encode_message(PullOfferList{{{manifest}}, {{manifest.id, manifest.id}}}),
           encode_message(PullLogNotice{manifest.orbital_node})}) {

@@ -70,12 +70,6 @@ void SourceTracker::record_pass(NodeId reporter, PassRecord pass) {
   }
   // A station whose clock is ahead reports passes as missed that are yet to come.
   if (pass.is_missed && (!pass.planned || pass.planned->end > context_.get_wall_time())) return;
-  // A station of an older version reports neither samples nor the plan.
-  if (!pass.planned && pass.sample_interval == 0s) {
-    const WallTime middle = WallTime(pass.start.time_since_epoch() / 2 + pass.end.time_since_epoch() / 2);
-    if (const auto planned = find_planned_pass(*context_.plan, pass.node, pass.station, middle))
-      set_planned_pass(pass, *planned);
-  }
   passes_.put_pass(std::move(pass));
 }
 

@@ -38,7 +38,7 @@ enum class MessageType {
   kBaseLoss,
   kChainReport,
   kChainNotice,
-  kPredecessorAbandonment,
+  kRetiredPredecessorAbandonment,
   kBaseOffer,
   kBaseConfirmation,
   kBaseQuery,

@@ -115,7 +115,7 @@ struct Manifest {
   std::string submitted_by;              // The name of an API token. Empty for the node's own.
   std::string abandoned_by;              // The name of an API token. Empty if unknown.
   bool is_superseded = false;            // It was abandoned by a later push with keep_latest.
-  bool accepts_encoded_restore = false;  // Of a request: its node knows Content::encoded_origin.
+  bool accepts_encoded_restore = false;  // Unused. Signatures of release 0.4.0 cover it.
   std::string offered_base_origin;       // HeldBase::origin of offered_base.
   std::uint64_t priority_nonce =
       0;  // Of the last priority command from the ground that the node has applied.

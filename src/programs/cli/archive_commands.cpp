@@ -62,7 +62,6 @@ ExitStatus run_rm(ClientSession& session, const RemoveOptions& options) {
   return ExitStatus::kSuccess;
 }
 
-// A node of release 0.3.0 omits both fields.
 void report_damaged_files(const Json& result) {
   const std::uint64_t damaged_count = result.value("damaged_count", std::uint64_t{0});
   if (damaged_count == 0) return;

@@ -48,15 +48,6 @@ ExitStatus run_priority(ClientSession& session, const TransferOptions& options) 
   throw Error(ErrorCode::kInvalidArgument, "transfer {} is final, so its priority has no effect", options.id);
 }
 
-Json read_drain_state(ClientSession& session) {
-  try {
-    return session.client.get_json("/v1/drain");
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound) throw;
-    return session.client.post_json("/v1/drain", {});  // A station of release 0.3.0, before its upgrade.
-  }
-}
-
 ExitStatus run_drain(ClientSession& session, const DrainOptions& options) {
   const QueryParameters query = {{"cancel", options.should_cancel ? "true" : "false"}};
   const MonotonicTime deadline = parse_wait_deadline(options.timeout);
@@ -73,7 +64,7 @@ ExitStatus run_drain(ClientSession& session, const DrainOptions& options) {
   }
   while (is_waiting() && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(500ms);
-    result = read_drain_state(session);
+    result = session.client.get_json("/v1/drain");
     if (result["draining"] != true)
       throw Error(ErrorCode::kInvalidArgument, "the drain of {} was cancelled, so it is in service",
                   session.node.name);

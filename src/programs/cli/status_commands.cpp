@@ -67,7 +67,6 @@ void print_status_text(ApiClient& client, const StatusOptions& options) {
   const bool has_two_tables = query["state"].empty() && !options.limit;
   if (has_two_tables) query["state"] = "queued,active,failed";
   const Json page = client.get_json("/v1/status", query);
-  // A node of an older version lists neither nodes nor problems, and has fewer states.
   fmt::print("{}", format_node_summary(page));
   if (const Json nodes = page.value("nodes", Json::array()); !nodes.empty()) {
     const bool is_listed = options.lists_nodes || nodes.size() <= kMaximumDefaultNodeCount;

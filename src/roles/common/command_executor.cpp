@@ -19,12 +19,9 @@ CommandExecutor::CommandExecutor(const PeerTable& peers, MessageRouter& router, 
     log_.erase_commands(status.id);
     if (successor_ids_.erase(status.id) > 0) log_pending_abandonments(status);
   });
-  router_.add_handler<CommandList>(std::bind_front(&CommandExecutor::handle_command_list, this));
-  router_.add_handler<PredecessorAbandonment>(
-      [this](const MessageOrigin& origin, const PredecessorAbandonment& message) {
-        if (peers_.get_open_gateways().contains(origin.node) && !message.is_logged)
-          log_.submit_command({kAbandonPredecessors, message.id});
-      });
+  router_.add_handler<CommandList>([this](const MessageOrigin& origin, const CommandList&) {
+    if (peers_.get_open_gateways().contains(origin.node)) log_.schedule_read();
+  });
 }
 
 std::string CommandExecutor::find_abandoning_token(const TransferStatus& status) const {
@@ -199,31 +196,8 @@ void CommandExecutor::confirm_priority(CustodyEntry& entry) {
   }
 }
 
-// The notice repeats the commands, because an owner on release 23e9e9e does not read the log.
-void CommandExecutor::notify_gateways(const CommandRecord& record) {
-  for (const NodeId gateway : peers_.get_open_gateways()) {
-    CommandList list{.is_logged = true};
-    for (const LoggedCommand& command : record.commands) {
-      const Manifest manifest{.id = command.id};
-      if (command.type == kAbandon)
-        list.commands.push_back({.manifest = manifest, .is_abandonment_requested = true});
-      if (command.type == kSetPriority)
-        list.commands.push_back({.manifest = manifest, .requested_priority = command.priority});
-      if (command.type == kAbandonPredecessors)
-        router_.send_message(gateway, PredecessorAbandonment{.id = command.id, .is_logged = true});
-    }
-    router_.send_message(gateway, list);
-  }
-}
-
-void CommandExecutor::handle_command_list(const MessageOrigin& origin, const CommandList& list) {
-  if (!peers_.get_open_gateways().contains(origin.node)) return;
-  if (list.is_logged) return log_.schedule_read();
-  for (const TransferCommand& command : list.commands) {
-    if (command.is_abandonment_requested) log_.submit_command({kAbandon, command.manifest.id});
-    if (command.requested_priority)
-      log_.submit_command({kSetPriority, command.manifest.id, *command.requested_priority});
-  }
+void CommandExecutor::notify_gateways() {
+  for (const NodeId gateway : peers_.get_open_gateways()) router_.send_message(gateway, CommandList());
 }
 
 }  // namespace obt

@@ -29,8 +29,7 @@ class CommandExecutor {
   void confirm_priority(CustodyEntry& entry);
   void reply_to_command(const LoggedCommand& command, TransferStatus status, const StatusCallback& callback);
   void log_pending_abandonments(const TransferStatus& successor);
-  void notify_gateways(const CommandRecord& record);
-  void handle_command_list(const MessageOrigin& origin, const CommandList& list);
+  void notify_gateways();
 
   struct PriorityCommand {
     std::uint64_t nonce = 0;

@@ -117,7 +117,7 @@ void CommandLog::apply_records(const LogSegment<CommandRecord>& segment) {
   if (!segment.is_at_end) return;
   if (!changed_ids_.empty()) transfer_observers.notify_observers(std::exchange(changed_ids_, {}));
   for (const std::string& name : std::exchange(changed_names_, {})) service_observers.notify_observers(name);
-  if (segment.is_appended) append_observers.notify_observers(segment.records.front());
+  if (segment.is_appended) append_observers.notify_observers();
   for (const EventLoop::Completion& completion : std::exchange(due_completions_, {}))
     completion(std::nullopt);
 }

@@ -70,7 +70,7 @@ class CommandLog final : private LogClient<CommandRecord> {
   ObserverList<const std::vector<TransferId>&> transfer_observers;
   ObserverList<const std::string&> service_observers;   // With the node's name.
   ObserverList<> end_observers;                         // The first read of an epoch is complete.
-  ObserverList<const CommandRecord&> append_observers;  // This gateway has appended the record.
+  ObserverList<> append_observers;  // This gateway has appended a record.
 
  private:
   struct QueuedCommand {

@@ -22,24 +22,13 @@ struct TransferCommand {
              abandoned_prefix, priority_nonce)
 };
 
-// From a gateway to an orbital node, or to another gateway.
+// From a gateway to an orbital node. To another gateway it is empty, and says that the command log has grown.
 struct CommandList {
   static constexpr MessageType kType = MessageType::kCommandList;
   std::vector<TransferCommand> commands;
   bool is_partial = false;  // Otherwise the list also withdraws the failures of the pushes that it omits.
-  bool is_logged =
-      false;  // The command log has a new record. Otherwise the receiving gateway logs `commands`.
 
-  OBT_FIELDS(commands, is_partial, is_logged)
-};
-
-// Between gateways: an operator has abandoned the predecessors of `id`.
-struct PredecessorAbandonment {
-  static constexpr MessageType kType = MessageType::kPredecessorAbandonment;
-  TransferId id;
-  bool is_logged = false;
-
-  OBT_FIELDS(id, is_logged)
+  OBT_FIELDS(commands, is_partial, kRetiredField<bool>)
 };
 
 }  // namespace obt

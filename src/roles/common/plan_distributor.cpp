@@ -8,7 +8,6 @@ namespace obt {
 namespace {
 
 constexpr std::string_view kPlanRecord = "plan";
-constexpr std::string_view kVersionSignatureRecord = "plan_signature";
 constexpr std::string_view kSignaturesRecord = "plan_contact_signatures";
 constexpr ProblemKind kPlanRejected{"plan_rejected", Severity::kWarning};
 constexpr ProblemKind kPlanFileInvalid{"plan_file_invalid", Severity::kWarning};
@@ -33,7 +32,6 @@ PlanDistributor::PlanDistributor(NodeContext& context, PeerTable& peers, Message
       signals_(signals),
       flows_(flows),
       signed_fields_{
-          .version_signature = read_node_record<VersionSignature>(context.store, kVersionSignatureRecord),
           .signatures = read_node_record<std::vector<PlanSignatures>>(context.store, kSignaturesRecord)},
       rejection_timer_(context.loop, [this] { context_.problems.clear_problem(kPlanRejected); }) {
   if (const auto stored = read_node_record<Bytes>(context_.store, kPlanRecord); !stored.empty()) {
@@ -127,7 +125,7 @@ void PlanDistributor::accept_ground_plan(NodeId peer, const ReceivedPlan& receiv
   const bool has_signatures =
       signatures != signed_fields.signatures.end() && signatures->version == get_version();
   if (!is_newer && !has_signatures) return;
-  PlanDocument merged{signed_fields.version_signature, {}, signed_fields_.signatures};
+  PlanDocument merged{{}, signed_fields_.signatures};
   std::erase_if(merged.signatures, [&](const PlanSignatures& other) { return other.signer == peer; });
   if (has_signatures) merged.signatures.push_back(*signatures);
   set_signatures(std::move(merged));
@@ -152,7 +150,6 @@ void PlanDistributor::replace_plan(const PreparedPlan& prepared) {
 void PlanDistributor::set_signatures(PlanDocument signed_fields) {
   signed_fields_ = std::move(signed_fields);
   update_signature_ids();
-  put_node_record(context_.store, kVersionSignatureRecord, signed_fields_.version_signature);
   put_node_record(context_.store, kSignaturesRecord, signed_fields_.signatures);
 }
 

@@ -36,14 +36,12 @@ PlanDocument sign_plan(const ContactPlan& plan, std::span<const NodeId> orbital_
     signatures.by_orbital_node[node] =
         keys.sign_message(as_bytes(format_signed_message(plan.select_contacts(node), node)));
   }
-  const std::string version_message = fmt::format("obt plan version {}", plan.get_version());
-  return {.version_signature = {signer, keys.sign_message(as_bytes(version_message))},
-          .signatures = {std::move(signatures)}};
+  return {.signatures = {std::move(signatures)}};
 }
 
 PlanDocument select_orbital_document(const ContactPlan& plan, const PlanDocument& document,
                                      NodeId orbital_node) {
-  PlanDocument part{document.version_signature, encode_plan(plan.select_contacts(orbital_node))};
+  PlanDocument part{encode_plan(plan.select_contacts(orbital_node))};
   for (const PlanSignatures& signatures : document.signatures) {
     if (const auto entry = signatures.by_orbital_node.find(orbital_node);
         entry != signatures.by_orbital_node.end())

@@ -7,14 +7,6 @@
 
 namespace obt {
 
-// A gateway's signature of a plan's version alone. Only orbital nodes of release 0.3 accept it.
-struct VersionSignature {
-  NodeId signer = kNoNode;
-  Signature signature{};
-
-  OBT_FIELDS(signer, signature)
-};
-
 // One gateway's signatures of a plan. Each covers the version, an orbital node's id and all of its contacts,
 // so a station can pass on one node's part, and can change nothing in it.
 struct PlanSignatures {
@@ -28,11 +20,10 @@ struct PlanSignatures {
 };
 
 struct PlanDocument {
-  VersionSignature version_signature;
   Bytes encoded_plan;  // Empty if the recipient, a station, has the plan and lacks only the signatures.
   std::vector<PlanSignatures> signatures;
 
-  OBT_FIELDS(version_signature, encoded_plan, signatures)
+  OBT_FIELDS(kRetiredField<Bytes>, encoded_plan, signatures)
 };
 
 struct PreparedPlan {

@@ -70,7 +70,7 @@ TEST_F(PlanSignatureTest, RejectsAnotherVersionOrAnotherNodesPart) {
 }
 
 TEST_F(PlanSignatureTest, RejectsTheFormsOfEarlierReleases) {
-  EXPECT_EQ(offer_document({signatures.version_signature, encode_plan(plan.select_contacts(kSatellite))}), 0);
+  EXPECT_EQ(offer_document({encode_plan(plan.select_contacts(kSatellite))}), 0);
   EXPECT_EQ(offer_document({.encoded_plan = encode_plan(create_plan(1))}), 0);
 }
 

@@ -37,18 +37,12 @@ void PayloadPlanner::plan_payload(IssuedTicket& ticket, const std::string& node_
     const std::optional<TransferStatus> push = PublishedFiles(catalog_, store_).find_push(*path);
     if (!push || !is_notably_smaller(push->content->payload_bytes + kMinimumSavedBytes, file.size_bytes))
       return;
-    // A request of release 23e9e9e names the file.
-    if (!is_ground_request && !request.accepts_encoded_restore &&
-        parse_restore_path(request.name)->file_name.empty())
-      return;
   }
   PayloadPlan plan{.is_base_assumed = is_ground_request};
   if (is_ground_request && file.can_be_base) {
     plan.base = find_probable_base(ticket, node_name);
   } else if (request.offered_base) {
     plan.base = {*request.offered_base, request.offered_base_origin};
-    // A node of release 23e9e9e cannot replace a delta whose base it loses.
-    if (path && !request.accepts_encoded_restore) plan.base.reset();
   }
   if (plan.base &&
       (!may_use_delta(file, plan.base->file) || (!path && plan.base->file.sha256 == file.sha256)))

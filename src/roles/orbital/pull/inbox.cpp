@@ -61,7 +61,6 @@ void Inbox::submit_pull(const Submission& submission, const StatusCallback& call
   if (const std::optional<Reason> reason = find_deadline_refusal(request, /*payload_bytes=*/1)) {
     registry_.record_refusal(request, *reason, DeadlineStatus::kInfeasible);
   } else {
-    request.accepts_encoded_restore = parse_restore_path(request.name).has_value();
     bases_.offer_base(request);
     if (queue_.find_first_unordered(request.stream) == nullptr)
       tickets_.follow_foreign_request(request.stream);
@@ -145,7 +144,6 @@ void Inbox::accept_offer(const PullOffer& offer) {
     if (offer.request.ticket.value_or(Ticket{}).number == 0) return;
     Manifest request = offer.request;
     request.content.reset();
-    request.accepts_encoded_restore = parse_restore_path(request.name).has_value();
     request.ticket = {.boot_id = boot_id_};
     if (offer.priority_nonce != 0) request.priority_nonce = offer.priority_nonce;
     ++request.revision;
