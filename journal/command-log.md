@@ -16,7 +16,7 @@ contact never closed stayed decommissioned. A drain was known only to its statio
 
 These were argued, not measured. The log has no snapshot, so start-up reads grow with the number of commands ever given.
 
-- A priority is not idempotent: a replay would undo a later change made in orbit. So a second record confirms it. An equal priority
+- A priority is not idempotent: a replay would undo a later change made in orbit. So a second record confirmed it, until [versions](priority-register.md) replaced that. An equal priority
   in the manifest is no confirmation, because "5, then back to 0" would end while the 5 still waits in a mailbox.
 - The record alone does not stop a pull whose offer and data are already at a station. So every gateway posts abandonments, not only the
   owner, and a gateway serves no pull before it has read the log.

@@ -13,3 +13,5 @@ The `returns` tester, a model, showed a regression of that fix: a restored log r
 **Cost.** About 8 bytes in each confirmation, which 0.3.0 ignores. If a gateway of 0.3.0 has confirmed a command, one that does not own the node can list the old priority.
 
 **Tests.** `SimulatedPullCommandTest.OwnerThatLagsBehindTheLogDoesNotUndoALaterPriority` and `GatewayWithAnOlderManifestListsAConfirmedPriority`; `RestoreDoesNotUndoAConfirmedPriority` and `RestoreDoesNotDropAPendingPriority`.
+
+**Since then.** [A versioned register](../priority-register.md) has replaced the nonces and confirmations.

@@ -1,4 +1,4 @@
-# A gateway lists the priority from before a change in orbit (open)
+# A gateway lists the priority from before a change in orbit
 
 Found in the simulator, from a lead of the `returns` tester, a model.
 
@@ -6,6 +6,6 @@ Found in the simulator, from a lead of the `returns` tester, a model.
 
 **Cause, by reading.** The gateway rebuilds the pull from the logs, which lack a change that was made in orbit, and describes it from that manifest.
 
-**Not fixed.** Gateways would have to exchange the newer manifest, or log each revision. The tester also saw an old priority during a contact, which is [untraced](untraced-leads.md).
+**Fix.** Gateways log a change that was made in orbit: see [priority-register.md](../priority-register.md). The tester also saw an old priority during a contact, which is [untraced](untraced-leads.md).
 
-**Test.** `SimulatedPullCommandTest.KnownIssueWipedGatewayListsAnOldPriorityUntilTheNextContact`, expected to fail.
+**Test.** `SimulatedPullCommandTest.WipedGatewayListsAPriorityThatWasChangedInOrbit`.

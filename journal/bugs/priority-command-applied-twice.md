@@ -11,3 +11,5 @@ Found by the `commands` tester, a model, at the start of the round: `old_priorit
 **Cost.** About 12 bytes in such a manifest. For a node of 0.3.0 the gateway still compares priorities.
 
 **Test.** `UnconfirmedPriorityDoesNotUndoALaterChangeInOrbit`.
+
+**Since then.** [A versioned register](../priority-register.md) has replaced the nonces and confirmations.

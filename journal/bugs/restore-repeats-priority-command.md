@@ -1,4 +1,4 @@
-# A restore repeats a priority command over a later one (open)
+# A restore repeats a priority command over a later one
 
 A developer, a model, found it by reading, and the simulator shows it.
 
@@ -6,7 +6,6 @@ A developer, a model, found it by reading, and the simulator shows it.
 
 **Cause.** The restored log presents the first command as pending. Only a running gateway remembers that it has applied it.
 
-**Not fixed.** The gateway must tell that command from one that another gateway appended after the restore, so it would have to store every confirmed nonce. The last two changes of this logic each reverted a priority in another history.
-Repeat the later command after a restore.
+**Fix.** Commands have [versions](../priority-register.md), and the manifest has the last one that its node has applied. Two earlier changes of the nonces' logic had each reverted a priority in another history.
 
-**Test.** `SimulatedPullCommandTest.KnownIssueRestoreRepeatsAPriorityOverALaterOne`, expected to fail.
+**Test.** `SimulatedPullCommandTest.RestoreRepeatsNoPriorityOverALaterOne`.

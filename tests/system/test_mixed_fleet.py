@@ -4,6 +4,7 @@ import os
 from pathlib import Path
 
 import pytest
+from archive_cluster import remove_path
 from command_support import read_tree, write_random_file
 from lab_support import wait_until
 from mixed_cluster import MixedCluster, requires_old_release
@@ -172,3 +173,42 @@ def test_old_node_confirms_a_priority_after_one_that_came_with_the_offer(cluster
     cluster.publish_file("c")  # Its round trip also carries the confirmation.
     cluster.run_command("sat-01", "priority", pull["id"], 9)
     wait_until(lambda: cluster.get_status(pull)["priority"] == 9)
+
+
+def set_priority(cluster, pull, node, priority):
+    cluster.run_command(node, "priority", pull["id"], priority)
+    for observer in ("sat-01", "archive-1"):
+        wait_until(lambda name=observer: cluster.get_status(pull, name).get("priority") == priority)
+
+
+def request_missing_shard(cluster):
+    pull = request_pull(cluster, "missing", node="sat-01", expected_status=None)
+    wait_until(lambda: cluster.get_status(pull).get("state") == "failed")
+    return pull
+
+
+@pytest.mark.parametrize("cluster", [""], indirect=True)
+def test_command_of_release_0_4_0_is_not_applied_again_and_precedes_new_ones(cluster):
+    pull = request_missing_shard(cluster)
+    set_priority(cluster, pull, "archive-1", 5)
+    set_priority(cluster, pull, "sat-01", 9)
+    cluster.wipe_node("archive-1")
+    for node in reversed(cluster.nodes):
+        cluster.upgrade_nodes(node)
+        cluster.publish_file(node)  # Its round trip would also carry a command.
+        assert cluster.get_status(pull, "sat-01")["priority"] == 9
+        wait_until(lambda: cluster.get_status(pull)["priority"] == 9)
+    set_priority(cluster, pull, "archive-1", 3)
+
+
+@pytest.mark.parametrize("cluster", ["archive-1", "archive-1 gs-01 sat-01"], indirect=True)
+def test_priority_applies_after_an_unnoticed_loss_of_the_command_log(cluster):
+    pull = request_missing_shard(cluster)
+    for priority in (1, 2, 3):
+        set_priority(cluster, pull, "archive-1", priority)
+    for node in ("archive-1", "gs-01"):  # Both remember the log's position.
+        cluster.wipe_node(node)
+    remove_path(cluster.store / "logs/commands")
+    cluster.start_nodes("archive-1", "gs-01")
+    wait_until(lambda: cluster.get_status(pull).get("priority") == 3)
+    set_priority(cluster, pull, "archive-1", 4)

@@ -56,7 +56,7 @@ void GroundReporter::send_report() {
     const CustodyEntry& entry = *ledger_.find_entry(cursor_);
     if (entry.is_tentative || entry.is_closed()) continue;
     report.source_statuses.push_back(describe_source_status(entry));
-    report.source_statuses.back().priority_nonce = entry.manifest->priority_nonce;
+    report.source_statuses.back().priority_version = entry.manifest->priority_version;
     budget_bytes = subtract_saturating(budget_bytes, encode_tagged(report.source_statuses.back()).size());
   }
   // Only this node knows that it was not running, and the ground would suspect the station.

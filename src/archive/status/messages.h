@@ -22,11 +22,11 @@ struct SourceStatus {
   DeadlineStatus deadline_status = DeadlineStatus::kNone;
   IntervalSet lost_ranges;  // Of a push: the node lacks them, and knows no custodian for them.
   std::optional<TransferId> blocking_predecessor;
-  std::string loss_cause;            // Of lost_ranges, if the disk is at fault.
-  std::uint64_t priority_nonce = 0;  // Of its manifest on the node.
+  std::string loss_cause;              // Of lost_ranges, if the disk is at fault.
+  std::uint64_t priority_version = 0;  // Of its manifest on the node.
 
   OBT_FIELDS(id, state, reason, custody_bytes, single_copy_bytes, custodians, eta, deadline_status,
-             lost_ranges, blocking_predecessor, loss_cause, priority_nonce)
+             lost_ranges, blocking_predecessor, loss_cause, priority_version)
 };
 
 // From an orbital node or a station to a gateway. A gateway passes an orbital node's summary to the others.

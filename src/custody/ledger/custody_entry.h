@@ -91,7 +91,10 @@ struct CustodyEntry {
   MonotonicTime activity_time;
   // Changes when the ranges are reset. A read or a send of another generation no longer concerns this entry.
   std::uint32_t payload_generation = 0;
-  std::uint64_t priority_nonce = 0;  // Of the command that set requested_priority.
+  // On a gateway: the PriorityRegister of requested_priority, and the priority that the gateway last listed.
+  std::uint64_t priority_version = 0;
+  std::uint64_t priority_revision = 0;
+  std::optional<std::int32_t> listed_priority;
 
   const PeerProgress& get_progress(NodeId peer) const;  // Empty for an unknown peer.
   const Content* find_content() const;

@@ -117,8 +117,7 @@ struct Manifest {
   bool is_superseded = false;            // It was abandoned by a later push with keep_latest.
   bool accepts_encoded_restore = false;  // Unused. Signatures of release 0.4.0 cover it.
   std::string offered_base_origin;       // HeldBase::origin of offered_base.
-  std::uint64_t priority_nonce =
-      0;  // Of the last priority command from the ground that the node has applied.
+  std::uint64_t priority_version = 0;    // Of the last priority command that its node has applied.
   // Of a pull's request with a final state, as in its node's status.
   std::optional<WallTime> final_time;  // Only with a deadline, which saves downlink capacity.
   std::string refusal_code;
@@ -135,7 +134,7 @@ struct Manifest {
              if_infeasible, priority, revision, state, sequence, signer, signature, signature_version, ticket,
              position, base, lineage, abandons_predecessors, offered_base, prefix_bytes, is_unknown_push,
              submitted_by, abandoned_by, is_superseded, accepts_encoded_restore, offered_base_origin,
-             priority_nonce, final_time, refusal_code, refusal_text)
+             priority_version, final_time, refusal_code, refusal_text)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content,
                        deadline, if_infeasible, priority, revision, state, sequence, signer, signature)
 };

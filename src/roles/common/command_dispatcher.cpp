@@ -1,5 +1,7 @@
 #include "roles/common/command_dispatcher.h"
 
+#include "roles/common/priority_register.h"
+
 namespace obt {
 namespace {
 
@@ -41,8 +43,9 @@ void CommandDispatcher::update_command(const CustodyEntry& entry) {
       (entry.requested_priority || (entry.direction == Direction::kPull && entry.is_abandonment_requested));
   // A node that was rolled back takes the priority from the manifest that the message carries.
   const std::optional<SourceStatus>& status = sources_.get_knowledge(entry.id).source_status;
-  const bool lacks_priority = is_open && entry.manifest->priority_nonce != 0 && status &&
-                              status->priority_nonce != entry.manifest->priority_nonce;
+  const bool lacks_priority = is_open && status &&
+                              PriorityRegister{.version = entry.manifest->priority_version}.is_newer_than(
+                                  {.version = status->priority_version});
   const bool has_verdict = is_open && (needs_verdict(entry) || lacks_priority);
   if (!has_command) commands_.remove_item(entry.orbital_node, entry.id);
   if (!has_verdict) verdicts_.remove_item(entry.orbital_node, entry.id);
@@ -74,7 +77,7 @@ CommandList CommandDispatcher::compose_list(const std::vector<TransferId>& ids) 
     const CustodyEntry& entry = *ledger_.find_entry(id);
     list.commands.push_back({*entry.manifest, entry.is_abandonment_requested, entry.requested_priority,
                              find_failure_(id), wait_reasons_.get(id), statuses_.find_abandoning_token(entry),
-                             find_prefix_(id), entry.priority_nonce});
+                             find_prefix_(id), entry.priority_version, entry.priority_revision});
   }
   return list;
 }

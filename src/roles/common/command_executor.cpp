@@ -37,7 +37,7 @@ std::string CommandExecutor::find_abandoning_token(const TransferStatus& status)
   return "";
 }
 
-void CommandExecutor::submit_command(const LoggedCommand& command, StatusCallback callback,
+void CommandExecutor::submit_command(LoggedCommand command, StatusCallback callback,
                                      ErrorCallback error_callback) {
   const CustodyEntry* entry = ledger_.find_entry(command.id);
   const std::optional<TransferStatus> status =
@@ -46,6 +46,9 @@ void CommandExecutor::submit_command(const LoggedCommand& command, StatusCallbac
     require_no_predecessors(catalog_, *status);
   if (!status || is_final(status->state))
     return statuses_.reply_when_durable(command.id, std::move(callback));
+  // The node may have applied a command that the store has lost without anybody noticing.
+  if (command.type == kSetPriority && entry != nullptr && entry->manifest)
+    command.priority_version = compute_next_version(get_priority_register(*entry->manifest));
   log_.submit_command(command,
                       [this, command, status, callback = std::move(callback),
                        error_callback = std::move(error_callback)](const std::optional<Error>& error) {
@@ -55,15 +58,9 @@ void CommandExecutor::submit_command(const LoggedCommand& command, StatusCallbac
 
 void CommandExecutor::apply_commands(TransferStatus& status) const {
   const CustodyEntry* entry = ledger_.find_entry(status.id);
-  const LoggedCommand* confirmation = log_.find_command(status.id, kConfirmPriority);
-  if (const LoggedCommand* command = log_.find_command(status.id, kSetPriority);
-      command != nullptr && (entry == nullptr || entry->requested_priority)) {
-    status.priority = command->priority;
-  } else if (confirmation != nullptr && entry != nullptr && entry->manifest &&
-             entry->manifest->revision < confirmation->confirmed_revision &&
-             status.priority == entry->manifest->priority) {
-    status.priority = confirmation->priority;
-  }
+  if (const std::optional<PriorityRegister> logged = log_.find_priority(status.id);
+      logged && (entry == nullptr || entry->requested_priority))
+    status.priority = logged->priority;
   if (entry != nullptr || log_.find_command(status.id, kAbandon) == nullptr ||
       status.reason.code == ReasonCode::kAbandonmentRequested)
     return;
@@ -106,19 +103,15 @@ void CommandExecutor::handle_logged_commands(const std::vector<TransferId>& ids)
     if (log_.find_command(id, kAbandonPredecessors) != nullptr) successor_ids_.insert(id);
     CustodyEntry* entry = ledger_.find_entry(id);
     if (entry == nullptr) continue;
-    if (entry->requested_priority && log_.find_command(id, kSetPriority) == nullptr) {
-      // A restored log may lack the command, which is then appended again.
-      const LoggedCommand* confirmation = log_.find_command(id, kConfirmPriority);
-      if (confirmation == nullptr || confirmation->confirmed_nonce != entry->priority_nonce)
-        applied_commands_.edit(*entry).nonces.erase(entry->priority_nonce);
-      confirm_priority(*entry);
-    }
     statuses_.schedule_update(id);
     update_entry(*entry);
   }
   catalog_.load_statuses(ids, [this, ids] {
     for (const TransferId& id : ids) {
-      if (!catalog_.has_final_status(id)) continue;
+      if (!catalog_.has_final_status(id)) {
+        update_mirrored_status(id);
+        continue;
+      }
       log_.erase_commands(id);
       successor_ids_.erase(id);
     }
@@ -128,72 +121,52 @@ void CommandExecutor::handle_logged_commands(const std::vector<TransferId>& ids)
 void CommandExecutor::update_entry(CustodyEntry& entry) {
   const auto take_new_command = [&](CommandType type) -> const LoggedCommand* {
     const LoggedCommand* command = log_.find_command(entry.id, type);
-    if (command == nullptr || !applied_commands_.edit(entry).nonces.insert(command->nonce).second)
-      return nullptr;
+    if (command == nullptr || !applied_nonces_.edit(entry).insert(command->nonce).second) return nullptr;
     ledger_.save_entry(entry);
     ledger_.raise_event(entry, EntryEvent::kRequestChanged);
     return command;
   };
   if (take_new_command(kAbandon) != nullptr) entry.is_abandonment_requested = true;
-  if (const LoggedCommand* command = take_new_command(kSetPriority)) {
-    entry.requested_priority = command->priority;
-    entry.priority_nonce = command->nonce;
-    applied_commands_.edit(entry).manifest_revision = entry.get_manifest_revision();
-    applied_commands_.edit(entry).set_last_priority({command->nonce, command->priority});
-  }
-  if (const LoggedCommand* command = take_new_command(kConfirmPriority);
-      command != nullptr && log_.find_command(entry.id, kSetPriority) == nullptr &&
-      command->confirmed_revision > 0)
-    applied_commands_.edit(entry).set_last_priority(
-        {command->confirmed_nonce, command->priority, command->confirmed_revision});
-  if (entry.manifest) repeat_lost_priority(entry);
-  // A node of release 0.3.0 returns no nonce. An equal priority alone is no confirmation, because an earlier
-  // command may still be on its way to the node.
-  const bool is_confirmed =
-      entry.requested_priority && entry.manifest &&
-      (entry.manifest->priority_nonce != 0
-           ? entry.manifest->priority_nonce == entry.priority_nonce
-           : entry.manifest->revision > applied_commands_.get(entry.id).manifest_revision &&
-                 entry.requested_priority == entry.manifest->priority);
-  if (is_confirmed) confirm_priority(entry);
+  update_priority(entry);
   if (entry.manifest && take_new_command(kAbandonPredecessors) != nullptr)
     predecessor_observers.notify_observers(entry);
 }
 
-// A node can sign a newer revision that lacks a command which it had confirmed: after a rollback, or if a
-// gateway that lags behind the log has repeated an earlier command.
-void CommandExecutor::repeat_lost_priority(CustodyEntry& entry) {
-  const Manifest& manifest = *entry.manifest;
-  const std::uint64_t nonce = manifest.priority_nonce;
-  if (nonce == 0 && !applied_commands_.get(entry.id).has_signed_nonce) return;
-  AppliedCommands& applied = applied_commands_.edit(entry);
-  applied.has_signed_nonce = true;
-  const PriorityCommand& last = applied.last_priority;
-  const bool is_newer_revision =
-      last.nonce == 0 || (last.signed_revision && manifest.revision > *last.signed_revision);
-  const bool is_unread_command =
-      nonce != 0 && applied.priority_nonces.insert(nonce).second && is_newer_revision;
-  if (nonce == last.nonce || is_unread_command) {
-    applied.set_last_priority({nonce, manifest.priority, manifest.revision});
-  } else if (is_newer_revision && !entry.requested_priority) {
-    entry.requested_priority = last.priority;
-    entry.priority_nonce = last.nonce;
+// The log's priority is requested for as long as it is newer than the manifest's.
+void CommandExecutor::update_priority(CustodyEntry& entry) {
+  const std::optional<PriorityRegister> logged = log_.find_priority(entry.id);
+  const bool is_requested =
+      logged && (!entry.manifest || logged->is_newer_than(get_priority_register(*entry.manifest)));
+  const PriorityRegister request = is_requested ? *logged : PriorityRegister();
+  const std::optional<std::int32_t> requested_priority =
+      is_requested ? std::optional(request.priority) : std::nullopt;
+  if (requested_priority != entry.requested_priority || request.version != entry.priority_version ||
+      request.revision != entry.priority_revision) {
+    entry.requested_priority = requested_priority;
+    entry.priority_version = request.version;
+    entry.priority_revision = request.revision;
+    ledger_.save_entry(entry);
     ledger_.raise_event(entry, EntryEvent::kRequestChanged);
   }
+  if (!entry.manifest || entry.is_closed()) return;
+  const std::int32_t priority = requested_priority.value_or(entry.manifest->priority);
+  const std::int32_t previous_priority =
+      std::exchange(entry.listed_priority, priority).value_or(logged ? logged->priority : priority);
+  if (is_requested || priority == previous_priority || (logged && priority == logged->priority)) return;
+  log_.submit_command({.type = kRecordPriority,
+                       .id = entry.id,
+                       .priority = priority,
+                       .priority_version = entry.manifest->priority_version,
+                       .manifest_revision = entry.manifest->revision});
 }
 
-// Without the record, a gateway that reads the log later would undo a newer change that was made in orbit.
-void CommandExecutor::confirm_priority(CustodyEntry& entry) {
-  entry.requested_priority.reset();
-  ledger_.save_entry(entry);
-  ledger_.raise_event(entry, EntryEvent::kRequestChanged);
-  if (const LoggedCommand* command = log_.find_command(entry.id, kSetPriority)) {
-    log_.submit_command({.type = kConfirmPriority,
-                         .id = entry.id,
-                         .priority = command->priority,
-                         .confirmed_nonce = command->nonce,
-                         .confirmed_revision = entry.get_manifest_revision()});
-  }
+// The owner's status may have arrived before the log's record.
+void CommandExecutor::update_mirrored_status(const TransferId& id) {
+  const std::optional<PriorityRegister> logged = log_.find_priority(id);
+  std::optional<TransferStatus> status =
+      logged && ledger_.find_entry(id) == nullptr ? catalog_.find_status(id) : std::nullopt;
+  if (status && std::exchange(status->priority, logged->priority) != logged->priority)
+    catalog_.set_status(*status);
 }
 
 void CommandExecutor::notify_gateways() {

@@ -61,6 +61,11 @@ const LoggedCommand* CommandLog::find_command(const TransferId& id, CommandType 
   return command == transfer_commands_.end() ? nullptr : &command->second;
 }
 
+std::optional<PriorityRegister> CommandLog::find_priority(const TransferId& id) const {
+  const LoggedCommand* command = find_command(id, CommandType::kSetPriority);
+  return command == nullptr ? std::nullopt : std::optional(command->get_register());
+}
+
 void CommandLog::erase_commands(const TransferId& id) {
   transfer_commands_.erase(transfer_commands_.lower_bound({id, CommandType::kUnknown}),
                            transfer_commands_.upper_bound({id, CommandType::kMaximum}));
@@ -91,6 +96,12 @@ std::optional<CommandRecord> CommandLog::propose_record() {
   std::map<std::string, std::uint64_t> versions;
   for (const QueuedCommand& queued : queue_ | std::views::take(kMaximumCommandsPerRecord)) {
     LoggedCommand& command = record.commands.emplace_back(queued.command);
+    // A command that is appended again after a restore has no completion, and keeps its version.
+    if (command.type == CommandType::kSetPriority && queued.completion) {
+      command.priority_version =
+          std::max({command.priority_version, compute_priority_version(follower_.get_position()),
+                    compute_next_version(find_priority(command.id).value_or(PriorityRegister()))});
+    }
     if (command.type != CommandType::kSetService) continue;
     std::uint64_t& version =
         versions.try_emplace(command.node_name, get_service(command.node_name, command.node).version)
@@ -122,7 +133,7 @@ void CommandLog::apply_records(const LogSegment<CommandRecord>& segment) {
     completion(std::nullopt);
 }
 
-void CommandLog::apply_command(const LoggedCommand& command) {
+void CommandLog::apply_command(LoggedCommand command) {
   std::erase_if(queue_, [&](const QueuedCommand& queued) {
     if (queued.command.nonce != command.nonce) return false;
     if (queued.completion) due_completions_.push_back(queued.completion);
@@ -133,15 +144,15 @@ void CommandLog::apply_command(const LoggedCommand& command) {
     if (previous != nullptr && command.service.version <= previous->service.version) return;
     service_commands_[{command.node_name, command.node}] = command;
     changed_names_.insert(command.node_name);
-  } else if (command.type == CommandType::kConfirmPriority) {
-    const LoggedCommand* pending = find_command(command.id, CommandType::kSetPriority);
-    if (pending != nullptr ? pending->nonce != command.confirmed_nonce
-                           : find_command(command.id, command.type) != nullptr)
-      return;
-    transfer_commands_.erase({command.id, CommandType::kSetPriority});
-    // A restored log repeats earlier confirmations, and lacks the later ones.
-    LoggedCommand& newest = transfer_commands_[{command.id, command.type}];
-    if (command.confirmed_revision >= newest.confirmed_revision) newest = command;
+  } else if (command.type == CommandType::kSetPriority || command.type == CommandType::kRecordPriority) {
+    const bool is_command = command.type == CommandType::kSetPriority;
+    if (is_command && command.priority_version == 0) command.priority_version = command.nonce;
+    const std::optional<PriorityRegister> previous = find_priority(command.id);
+    // Of two commands in one record, which share a version, the second counts.
+    const PriorityRegister next = command.get_register();
+    if (previous && !next.is_newer_than(*previous) && previous->is_newer_than(next)) return;
+    if (!is_command && command.manifest_revision == 0) return;
+    transfer_commands_[{command.id, CommandType::kSetPriority}] = command;
     changed_ids_.push_back(command.id);
   } else if (command.type != CommandType::kUnknown) {
     transfer_commands_[{command.id, command.type}] = command;

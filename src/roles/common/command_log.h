@@ -8,6 +8,7 @@
 #include "base/core/problem.h"
 #include "custody/messaging/messages.h"
 #include "custody/store/custody_store.h"
+#include "roles/common/priority_register.h"
 
 namespace obt {
 
@@ -19,7 +20,7 @@ enum class CommandType {
   kAbandon,
   kAbandonPredecessors,
   kSetPriority,
-  kConfirmPriority,  // The orbital node has applied the kSetPriority with confirmed_nonce.
+  kRecordPriority,  // The priority in a manifest, so that a gateway with an older manifest lists it.
   kSetService,
   kMaximum = kSetService
 };
@@ -28,18 +29,21 @@ struct LoggedCommand {
   CommandType type = CommandType::kUnknown;
   TransferId id;
   std::int32_t priority = 0;
-  std::uint64_t confirmed_nonce = 0;
+  // CommandLog raises that of a new kSetPriority to its record's. Release 0.4.0 used `nonce` instead.
+  std::uint64_t priority_version = 0;
   std::string node_name;
   ServiceRecord service;    // If it is submitted with version 0, it gets the next version of node_name.
   std::uint64_t nonce = 0;  // Set by CommandLog, which recognizes it after an append whose reply was lost.
   std::string token_name;
   NodeId node = kNoNode;  // Without it, as from release 0.3.0, `service` applies to any id of node_name.
   std::optional<std::uint64_t> last_ticket_number;  // When the predecessors of a pull were abandoned.
-  // Of the manifest that confirmed `priority`. 0 from release 0.3.0, whose confirmation has no `priority`.
-  std::uint64_t confirmed_revision = 0;
+  std::uint64_t manifest_revision =
+      0;  // Of a kRecordPriority. 0 from release 0.3.0, which logged no `priority`.
 
-  OBT_FIELDS(type, id, priority, confirmed_nonce, node_name, service, nonce, token_name, node,
-             kRetiredField<WallTime>, last_ticket_number, confirmed_revision)
+  PriorityRegister get_register() const { return {priority, priority_version, manifest_revision}; }
+
+  OBT_FIELDS(type, id, priority, priority_version, node_name, service, nonce, token_name, node,
+             kRetiredField<WallTime>, last_ticket_number, manifest_revision)
 };
 
 struct CommandRecord {
@@ -59,18 +63,18 @@ class CommandLog final : private LogClient<CommandRecord> {
   void schedule_read() { follower_.schedule_read(); }
   bool has_reached_end() const { return follower_.has_reached_end(); }
 
-  // Null unless it is pending. The latest kConfirmPriority stays too.
-  const LoggedCommand* find_command(const TransferId& id, CommandType type) const;
-  void erase_commands(const TransferId& id);  // The transfer is final.
+  const LoggedCommand* find_command(const TransferId& id, CommandType type) const;  // Null if there is none.
+  std::optional<PriorityRegister> find_priority(const TransferId& id) const;        // The newest in the log.
+  void erase_commands(const TransferId& id);                                        // The transfer is final.
   // The state of the id, with the highest version of either the id or the name.
   ServiceRecord get_service(const std::string& node_name, NodeId node) const;
   const LoggedCommand* find_service_command(const std::string& node_name, NodeId node) const;
 
   // These run at the end of the log, so they never see a command that a later record supersedes.
   ObserverList<const std::vector<TransferId>&> transfer_observers;
-  ObserverList<const std::string&> service_observers;   // With the node's name.
-  ObserverList<> end_observers;                         // The first read of an epoch is complete.
-  ObserverList<> append_observers;  // This gateway has appended a record.
+  ObserverList<const std::string&> service_observers;  // With the node's name.
+  ObserverList<> end_observers;                        // The first read of an epoch is complete.
+  ObserverList<> append_observers;                     // This gateway has appended a record.
 
  private:
   struct QueuedCommand {
@@ -84,7 +88,7 @@ class CommandLog final : private LogClient<CommandRecord> {
   void handle_log_end() override { end_observers.notify_observers(); }
   void handle_store_error(const Error& error, const std::optional<CommandRecord>& uncertain_record) override;
 
-  void apply_command(const LoggedCommand& command);
+  void apply_command(LoggedCommand command);
   void expire_commands();
   void poll_log();
   void store_state();

@@ -16,10 +16,11 @@ struct TransferCommand {
   std::optional<Reason> wait_reason;  // Why the gateway cannot publish a push until an operator acts.
   std::string abandoned_by;
   std::optional<AbandonedPrefix> abandoned_prefix;  // Of a pull.
-  std::uint64_t priority_nonce = 0;                 // Identifies the command that set requested_priority.
+  std::uint64_t priority_version = 0;  // With priority_revision, the PriorityRegister of requested_priority.
+  std::uint64_t priority_revision = 0;
 
   OBT_FIELDS(manifest, is_abandonment_requested, requested_priority, failure, wait_reason, abandoned_by,
-             abandoned_prefix, priority_nonce)
+             abandoned_prefix, priority_version, priority_revision)
 };
 
 // From a gateway to an orbital node. To another gateway it is empty, and says that the command log has grown.

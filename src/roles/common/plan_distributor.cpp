@@ -31,8 +31,8 @@ PlanDistributor::PlanDistributor(NodeContext& context, PeerTable& peers, Message
       router_(router),
       signals_(signals),
       flows_(flows),
-      signed_fields_{
-          .signatures = read_node_record<std::vector<PlanSignatures>>(context.store, kSignaturesRecord)},
+      signed_fields_{.signatures =
+                         read_node_record<std::vector<PlanSignatures>>(context.store, kSignaturesRecord)},
       rejection_timer_(context.loop, [this] { context_.problems.clear_problem(kPlanRejected); }) {
   if (const auto stored = read_node_record<Bytes>(context_.store, kPlanRecord); !stored.empty()) {
     context_.plan = std::make_shared<ContactPlan>(decode_plan(stored));

@@ -1,6 +1,7 @@
 #include "roles/orbital/orbital_role.h"
 
 #include "roles/common/command_checks.h"
+#include "roles/common/priority_register.h"
 
 namespace obt {
 
@@ -220,22 +221,20 @@ void OrbitalRole::handle_command(const TransferCommand& command) {
   push_wait_reasons_.erase(entry->id);
   if (command.wait_reason) push_wait_reasons_.edit(*entry) = *command.wait_reason;
   statuses_.schedule_update(entry->id);
-  const auto apply_priority = [&](std::int32_t priority, std::uint64_t nonce) {
+  // The gateway's manifest is newer than this node's only if this disk has lost that revision.
+  const PriorityRegister priority =
+      command.requested_priority
+          ? PriorityRegister{*command.requested_priority, command.priority_version, command.priority_revision}
+          : get_priority_register(manifest);
+  if (priority.is_newer_than(get_priority_register(*entry->manifest)) &&
+      (command.requested_priority || priority.version != entry->manifest->priority_version)) {
     registry_.revise_manifest(*entry, [&](Manifest& revised) {
-      revised.revision = manifest.revision;
-      revised.priority = priority;
-      revised.priority_nonce = nonce;
+      revised.revision = std::max({revised.revision, manifest.revision, priority.revision});
+      revised.priority = priority.priority;
+      revised.priority_version = priority.version;
     });
     schedule_.add_entry(*entry);
-  };
-  if (!command.requested_priority && manifest.revision >= entry->get_manifest_revision() &&
-      manifest.priority_nonce != 0 && manifest.priority_nonce != entry->manifest->priority_nonce)
-    apply_priority(manifest.priority, manifest.priority_nonce);  // This disk has lost that revision.
-  // A command that waited in a mailbox, or that is repeated, must not undo a later change.
-  const bool is_applied =
-      command.priority_nonce != 0 && command.priority_nonce == entry->manifest->priority_nonce;
-  if (command.requested_priority && !is_applied && manifest.revision >= entry->get_manifest_revision())
-    apply_priority(*command.requested_priority, command.priority_nonce);
+  }
   if (command.is_abandonment_requested && entry->direction == Direction::kPull)
     inbox_.apply_abandonment(*entry, command.abandoned_prefix, command.abandoned_by);
 }

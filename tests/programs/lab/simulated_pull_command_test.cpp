@@ -471,8 +471,8 @@ TEST_P(SimulatedPullCommandTest, RestoreDoesNotDropAPendingPriority) {
   EXPECT_THAT(priorities, testing::ElementsAre(9, 9));
 }
 
-// Expected to fail. The backup has the first command, but not its confirmation.
-TEST_P(SimulatedPullCommandTest, KnownIssueRestoreRepeatsAPriorityOverALaterOne) {
+// The backup has only the first command.
+TEST_P(SimulatedPullCommandTest, RestoreRepeatsNoPriorityOverALaterOne) {
   add_pull(0s, 16'000'000);
   add_pass(kStation, 1s, 4s);
   add_pass(kStation, 10s, 60s);
@@ -484,11 +484,11 @@ TEST_P(SimulatedPullCommandTest, KnownIssueRestoreRepeatsAPriorityOverALaterOne)
   EXPECT_EQ(priority, 9);
   scenario.events = {{19s, kKill, kArchive, 2s}};
   run_fleet();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(priority, 9), "Which is: -5");
+  EXPECT_EQ(priority, 9);
 }
 
-// Expected to fail. The pull log and the command log lack a change that was made in orbit.
-TEST_P(SimulatedPullCommandTest, KnownIssueWipedGatewayListsAnOldPriorityUntilTheNextContact) {
+// The pull log lacks the change that was made in orbit.
+TEST_P(SimulatedPullCommandTest, WipedGatewayListsAPriorityThatWasChangedInOrbit) {
   scenario.nodes.push_back({"archive-2", Role::kArchive});
   add_pull(0s, 16'000'000, kArchive);
   add_pass(kStation, 1s, 20s);
@@ -501,8 +501,7 @@ TEST_P(SimulatedPullCommandTest, KnownIssueWipedGatewayListsAnOldPriorityUntilTh
     actions.emplace_back(time, node,
                          [&](Engine& engine) { priorities.push_back(get_status(engine, 0).priority); });
   run_fleet();
-  ASSERT_THAT(priorities, testing::ElementsAre(7, testing::_, 7));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(priorities[1], 7), "Which is: 5");
+  EXPECT_THAT(priorities, testing::ElementsAre(7, 7, 7));
 }
 
 // The owner has not read the second command when the node applies it, so it sends the first one again.

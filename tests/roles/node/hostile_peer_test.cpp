@@ -137,8 +137,8 @@ TEST(HostileStationTest, CannotReplaceTheFleetsPlanOrBlockLaterOnes) {
   const auto encode_empty_plan = [](std::uint64_t version) {
     return encode_document_bundle(
         {kStation, kGateway, kSimulationEpoch},
-        {DocumentType::kPlan, Buffer::copy_from(encode_tagged(PlanDocument{
-                                  {.signer = kGateway}, encode_plan(ContactPlan(version, {}))}))});
+        {DocumentType::kPlan,
+         Buffer::copy_from(encode_tagged(PlanDocument{encode_plan(ContactPlan(version, {}))}))});
   };
 
   ASSERT_TRUE(fleet.send_bundle(kGateway, encode_empty_plan(1)));

@@ -83,12 +83,11 @@ struct PullOffer {
   std::string abandoned_by;
   std::optional<AbandonedPrefix> abandoned_prefix;
   std::optional<Content> replacement;  // With `failure`: another payload of the same file.
-  std::uint64_t priority_nonce =
-      0;  // Not in `request`, because a node of release 0.3.0 would never change it there.
-  bool is_last_request = false;  // It is the last request from orbit that its stream has in the log.
+  std::uint64_t priority_version = 0;  // Of request.priority, if a command has set that.
+  bool is_last_request = false;        // It is the last request from orbit that its stream has in the log.
 
   OBT_FIELDS(request, is_abandonment_requested, failure, abandoned_by, abandoned_prefix, replacement,
-             priority_nonce, kRetiredField<std::string>, is_last_request)
+             priority_version, kRetiredField<std::string>, is_last_request)
 };
 
 // From a gateway to an orbital node, which adopts the pulls that it does not know.

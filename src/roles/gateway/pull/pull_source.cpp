@@ -462,7 +462,7 @@ PullOffer PullSource::describe_offer(const CustodyEntry& entry) const {
   offer.replacement = shards_.find_replacement(entry.id);
   if (entry.requested_priority) {
     offer.request.priority = *entry.requested_priority;
-    offer.priority_nonce = entry.priority_nonce;
+    offer.priority_version = entry.priority_version;
   }
   if (const Content* content = entry.find_content(); content != nullptr && !shards_.is_provisional(entry.id))
     offer.request.content = *content;

@@ -145,7 +145,7 @@ void Inbox::accept_offer(const PullOffer& offer) {
     Manifest request = offer.request;
     request.content.reset();
     request.ticket = {.boot_id = boot_id_};
-    if (offer.priority_nonce != 0) request.priority_nonce = offer.priority_nonce;
+    if (offer.priority_version != 0) request.priority_version = offer.priority_version;
     ++request.revision;
     if (offer.is_last_request) tickets_.set_foreign_request(request.stream, request.id);
     // A restored archive can forget a ground request, and accept its retry as a new one.
