@@ -18,7 +18,7 @@ Stations hold the data through any outage of the archive, so a few minutes witho
 |---|---|
 | A placeholder id, as 0.4.0 did for 0.3.0 | Stops a gateway. But `archive copy` of 0.4.0 copies whatever archive it finds into an empty directory, and would omit what it does not know. Two converted stores would also have one id. |
 | A record version that 0.4.0 rejects | It takes the record for damaged, and falls back on `identity/ids/`. |
-| No ids (chosen) | Every program of 0.3.0 and 0.4.0 refuses, as source and as destination. Their message is wrong: it says that the store is empty. |
+| No ids (chosen) | Gateways of 0.3.0 and 0.4.0 refuse, and so does the copy of 0.4.0, as source and as destination. Their message is wrong: it says that the store is empty. |
 
 The record now has a format number, so the next release can refuse with the true cause.
 
@@ -53,6 +53,10 @@ lack of space does stop it: a sweep that cannot see the old names would delete t
 
 The view passed its unit test and failed every restore of a 0.3.0 backup: the copy syncs the directory of each version that it reads, and that directory existed only
 in memory. The unit test's simulated disk accepts such a sync.
+
+I assumed that the empty ids also stop `archive copy` of 0.3.0, and removed the `format.commit` record with which 0.4.0 had stopped it. A run of that binary against MinIO
+exited with 0: it only checks that the identity record exists. The conversion now writes that record too. A store that a later release has formatted, or has
+filled by a copy, need not have it.
 
 ## Tests
 

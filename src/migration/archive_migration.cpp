@@ -19,6 +19,8 @@ void exclude_earlier_releases(ObjectStore& store) {
   if (identity.ids.empty() || identity.format == kStoreFormat) return;
   // A full store must stay usable for `rm`. The caller finds the earlier format again, and repeats this.
   try_write([&] {
+    // `archive copy` of release 0.3.0 ignores the ids, but first decodes every key that ends with ".commit".
+    store.create_record("logs/commands/format.commit", as_bytes("OBTA\x03 This store needs a later obt.\n"));
     // Under some bucket policies, a replacement is a removal followed by a creation.
     for (const std::uint64_t id : identity.ids) create_id_copy(store, id);
     store.replace_record(kIdentityKey, encode_identity(identity.ids));

@@ -8,10 +8,10 @@ namespace {
 
 constexpr const char* kNamesKey = "shards/names";
 constexpr const char* kLocationsKey = "shards/locations";
-// The gateways that shared the store, the collector's lock, and two records that stopped release 0.3.0.
+// The gateways that shared the store, the collector's lock, and the record that stopped release 0.3.0's
+// collector.
 constexpr const char* kIndexersKey = "shards/indexers";
-constexpr std::array kObsoleteKeys{"shards/collector/lock", "logs/commands/format.commit",
-                                   "shards/names/format"};
+constexpr std::array kObsoleteKeys{"shards/collector/lock", "shards/names/format"};
 
 // The time orders the record against the one that a backup has. Every result is below
 // "0000000000000000-legacy", the version in the tombstone that release 0.4.0 wrote for such a record.

@@ -165,6 +165,7 @@ TEST(ArchiveMigrationTest, ContinuesAfterAPowerLossAtEveryOperation) {
     }
     migrate_archive(*archive.store);
     ASSERT_FALSE(archive.is_readable_by_earlier_releases());
+    ASSERT_TRUE(archive.store->read_record("logs/commands/format.commit"));
     ASSERT_EQ(read_archive_ids(*archive.store), ArchiveIds{7});
     collect_content(*archive.store);
     ASSERT_EQ(read_shards(*archive.store), archive.expected_shards);

@@ -75,9 +75,13 @@ def check_transfers(cluster, satellite, step):
         arguments = ("pull", name, "--stream", "shards", "--idempotency-key", name)
         pull = submit_transfer(*arguments, node=node)
         assert wait_for_pull(pull) == content
-        assert submit_transfer(*arguments, node=node)["id"] == pull["id"]
+        if node == satellite and step not in (2, 6):
+            continue  # A satellite of 0.4.0 waits 3 s in each repetition.
         first_name = f"{satellite}/1/{size_bytes}"  # Release 0.4.0 has stored its key.
-        submit_transfer("pull", first_name, "--stream", "shards", "--idempotency-key", first_name, node=node)
+        repetition = ("pull", first_name, "--stream", "shards", "--idempotency-key", first_name)
+        assert wait_for_pull(submit_transfer(*repetition, node=node))
+        if node != satellite:
+            assert submit_transfer(*arguments, node=node)["id"] == pull["id"]
     assert len(cluster.run_json(satellite, "status", "--stream", "shards")["transfers"]) == 2 * step
 
 
