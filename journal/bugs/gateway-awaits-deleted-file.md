@@ -14,6 +14,8 @@ Found by sweeps of simulator seeds (77077189 on 4751058, and 1079003277 on e0991
 **Fix.** For an entry of such a push, the gateway reads the database when the entry is created, and when a `file_missing` problem ends. If the file is deleted and
 not missing, it releases every copy.
 
+A [read of the file's state](../file-state.md) has since replaced that check.
+
 **Cost.** One read of the database for each entry of a missing file, at those times. A copy that is published before the gateway reads the deletion still counts as a
 [returned file](../../docs/backup.md#restore).
 

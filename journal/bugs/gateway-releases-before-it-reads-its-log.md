@@ -18,12 +18,7 @@ It also showed the loss after a rename, because the outcome was in the log of th
 the positions that its disk has for such logs. The copy then reached the gateway before `accept`, and was never published: only a publisher reported a missing
 file to its entry. So the gateway offers its entries to the publisher again when its recovery ends.
 
-**Cost.** A gateway confirms no push while its store is unmounted, or unreachable. It takes custody of such pushes again, which can
-[cost downlink time](published-push-is-sent-again-during-a-store-outage.md). A start reads one record for each former name.
-
-**Open.** If only the file is lost, as after a restore of `objects/` alone, the log matches, and the gateway releases the copy until `accept` finds that loss. No fix was tried: each confirmation
-would need a request to the store. `test_gateway_releases_no_copy_of_a_file_that_only_objects_has_lost` is expected to fail.
-By reading, a gateway that learned the outcome only after the rename, as on a new disk, has no position for the former name, and still depends on another node's receipt.
+**Replaced.** These conditions still missed a file that only `objects/` had lost, and a gateway that learned an outcome only after a rename. Each release now [reads the store](../file-state.md).
 
 **Tests.** `test_gateway_that_starts_in_a_contact_releases_no_copy_of_a_lost_file`, `test_gateway_releases_no_copy_while_its_store_is_unreachable`, with the test that follows it and
 `test_gateway_verifies_the_log_of_a_former_name_before_it_releases_a_copy`.

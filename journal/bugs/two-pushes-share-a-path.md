@@ -34,6 +34,7 @@ It now waits in every epoch (`test_rm_on_a_gateway_that_has_just_started_keeps_t
 So a gateway now compares each log with its own disk before it serves, which costs one read for each orbital node (`test_gateway_notices_a_rollback_of_a_full_store_before_its_first_rm`).
 That needs a probe to adopt a new epoch even if the store is too full for its test write.
 A gateway that was only paused has nothing to wait for, and showed it in 1 of 4 runs: that restore is still unnoticed.
+So the wait is gone: each deletion now [verifies the log and reads it to its end](../file-state.md).
 
 **Closed by the [reserve](../space-reservations.md).** In a full store, `rm` of both equal pushes failed, because the first deletion frees nothing for its record. Before the fix it removed the file at once, which was the worse bug.
 The test is `test_rm_of_both_equal_pushes_frees_a_full_store`.

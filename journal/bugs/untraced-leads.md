@@ -15,7 +15,6 @@ Testers, all models, saw these but could not repeat or trace them.
 | `clients` | `watch` pushed no save of DeepSpeed ZeRO-3 whose `client_state` has a `global_steps` that differs by rank, and exited with 0. 0.3.0 pushed them. See `find_file_of_other_step()`. |
 | `clients` | After `touch` of a finished checkpoint's directory, `watch` skipped it with "files were deleted from it", and exited with 5. |
 | `clients` | After a resume, `watch` pushed the Trainer's `final-model` twice, because the old `README.md` counted as stale. 0.3.0 pushed it once. |
-| `core` | With MinIO and slow disks, a gateway gave the event `abandoned` for four pushes, and listed them as `queued` 0.5 s later. By reading, `published_ids_` covers only outcomes with a path. |
 | `core` | After its catalog was deleted, a gateway listed 43 final transfers as pending, and `get` of a visible one gave 404. |
 | `core` | A complete push became visible 2 s after another gateway acknowledged its `abandon`, while its owner was cut off from the store. The intent may have preceded the command. |
 | `core` | Three spill records remained 30 s after a second restore. |

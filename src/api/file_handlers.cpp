@@ -205,16 +205,6 @@ HttpResponse list_files_with_retries(const ApiCall& call, int attempt_count) {
   return make_file_listing(call, std::move(document), std::move(page.statuses));
 }
 
-// After a restore, a catalog that has not caught up can lack another push at a file's path.
-void wait_for_shared_paths(const ApiCall& call) {
-  if (call.node.get_self().role != Role::kArchive || !call.get_snapshot().is_catching_up) return;
-  try {
-    call.wait_until_caught_up();
-  } catch (const Error&) {
-    if (!call.get_snapshot().is_store_full) throw;  // Then catching up needs the space that a deletion frees.
-  }
-}
-
 void require_connection(const ApiCall& call) {
   if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
 }
@@ -252,7 +242,6 @@ HttpResponse verify_content(const ApiCall& call) {
 }
 
 HttpResponse delete_file(const ApiCall& call) {
-  wait_for_shared_paths(call);
   return delete_published_file(call, get_published_transfer(call));
 }
 

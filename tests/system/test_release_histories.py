@@ -41,11 +41,13 @@ def test_pull_sequence_continues_from_before_a_rename(fleet):
     assert pull_shard(fleet, "sat-09") == 3
 
 
-@pytest.mark.xfail(strict=True, reason="a log takes the other name's numbers only before its first push")
-def test_name_in_another_letter_case_continues_the_sequence_numbers(fleet):
+def test_name_in_another_letter_case_has_its_own_streams(fleet):
     load_history(fleet, "names_in_two_letter_cases", {"sat-A": 3} | GROUND_IDS)
     fleet.start_nodes(*fleet.nodes)
-    assert publish_file(fleet, "sat-A", "new") == 4
+    assert publish_file(fleet, "sat-A", "new") == 2
+    fleet.run_command("archive-1", "prune", "--keep", 1)
+    assert fleet.list_files("sat-A/s") == fleet.list_files("sat-A/s/latest") == {2: "new"}
+    assert fleet.list_files("sat-a/s") == fleet.list_files("sat-a/s/latest") == {3: "old"}
 
 
 def load_history_on_small_disk(cluster, mount_small_disk, name):

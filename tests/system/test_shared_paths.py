@@ -1,6 +1,7 @@
 """`obt rm` of a push whose path another push has got during an unnoticed restore."""
 
 import shutil
+import subprocess
 import threading
 
 import pytest
@@ -63,10 +64,13 @@ def test_rm_keeps_the_file_of_a_push_that_the_gateway_has_yet_to_read(cluster):
             cluster.start_nodes("archive-2")
             wait_until(lambda: "store_rolled_back" in cluster.list_problem_kinds("archive-2"))
             cluster.run_command("archive-2", "archive", "accept")
-            cluster.run_command("archive-2", "rm", lost["id"], expected_status=None)
+            process = cluster.start_command("archive-2", "rm", lost["id"])
+            with pytest.raises(subprocess.TimeoutExpired):
+                process.wait(3)
             assert (cluster.store / SHARED_KEY).exists()
         finally:
             may_read_log.set()
+        process.communicate()
         wait_until(
             lambda: cluster.run_command("archive-2", "rm", lost["id"], expected_status=None).returncode == 0
         )

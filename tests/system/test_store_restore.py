@@ -475,7 +475,6 @@ def test_gateway_releases_no_copy_while_its_probe_cannot_read_the_log(cluster, f
         wait_for_state(cluster, transfer, "visible")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateway still publishes the node's copy")
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)
 def test_missing_file_that_is_deleted_does_not_return_from_its_node(cluster):
     cluster.publish_file("a")
@@ -487,13 +486,12 @@ def test_missing_file_that_is_deleted_does_not_return_from_its_node(cluster):
     cluster.run_command("archive-1", "rm", transfer["id"])
     cluster.start_nodes("sat-01")
     cluster.publish_file("c")
-    end_time = time.monotonic() + 30
-    while time.monotonic() < end_time:
-        assert not (cluster.store / "objects/sat-01/s/00000002/b").exists()
-        time.sleep(0.1)
+    # The satellite and the station have then dropped their copies, so none can be published later.
+    wait_for_state(cluster, transfer, "abandoned")
+    wait_until(lambda: not cluster.get_status(transfer, "gs-01"))
+    assert list_names(cluster.store) == ["a", "c"]
 
 
-@pytest.mark.xfail(strict=True, reason="the log is intact, and nothing checks the file before its release")
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)
 def test_gateway_releases_no_copy_of_a_file_that_only_objects_has_lost(cluster):
     transfer = publish_without_telling_the_node(cluster, "b")

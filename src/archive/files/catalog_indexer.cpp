@@ -68,6 +68,7 @@ void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_nam
   for (bool is_at_end = false; !is_at_end && position.next_index < indices.end;) {
     LogSegment<CommitRecord> segment = log.read_records<CommitRecord>(position);
     is_at_end = segment.is_at_end;
+    if (is_at_end && segment.end == position) return;
     position = {segment.snapshot_index.value_or(segment.end.next_index), std::nullopt, segment.end.epoch};
     for (; position.next_index > indices.end && !segment.records.empty(); --position.next_index)
       segment.records.pop_back();
@@ -238,7 +239,6 @@ void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& fil
     if (!file.is_deleted) {
       if (catalog_.find_status(file.id).value_or(file).path == file.path)
         catalog_.amend_status(copy_with_missing_flag(file, false));
-      return_observers.notify_observers();
       continue;
     }
     unchecked_paths_.erase(file.path);
@@ -254,7 +254,6 @@ void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& fil
                                to_string(file.id), gateway_name_)});
   }
   if (!is_last_page) return;
-  if (!unchecked_paths_.empty()) return_observers.notify_observers();
   for (const std::string& path : unchecked_paths_) {
     problems_.clear_problem(kFileMissing, path);
     missing_paths_.erase(path);

@@ -4,7 +4,6 @@
 
 #include "archive/files/published_files.h"
 #include "archive/publication/publisher.h"
-#include "base/core/observer_list.h"
 #include "base/core/retried_job.h"
 
 namespace obt {
@@ -24,8 +23,6 @@ class CatalogIndexer {
   bool is_complete() const { return indexed_rebuild_count_ == catalog_.get_rebuild_count(); }
   // Calls back once the catalog has the outcomes of every batch before the publisher's positions.
   void index_logs(std::function<void()> callback);
-
-  ObserverList<> return_observers;  // A missing file is visible again, or deleted.
 
  private:
   JobAttempt prepare_indexing();

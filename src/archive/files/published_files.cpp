@@ -1,12 +1,8 @@
 #include "archive/files/published_files.h"
 
-#include <spdlog/spdlog.h>
-
 #include <ranges>
 
 #include "archive/files/catalog_indexer.h"
-#include "archive/files/deletion_record.h"
-#include "archive/files/restore_claims.h"
 #include "archive/publication/publication_log.h"
 #include "archive/shards/shard_records.h"
 #include "archive/status/status_text.h"
@@ -22,11 +18,6 @@ constexpr std::size_t kMaximumBatchSize = 1000;
 constexpr std::size_t kMaximumPageSize = 16'384;
 constexpr std::size_t kMaximumSkippedFileCount = 32;  // It bounds the store requests of a metrics request.
 constexpr std::size_t kMaximumPushesPerSequence = 4;  // Each unnoticed restore can add one.
-// Positions in the catalog: the number of deletion records that are applied, and that are known to be
-// finished.
-constexpr const char* kAppliedSource = "applied_deletions";
-constexpr const char* kFinishedSource = "finished_deletions";
-constexpr const char* kEpochSource = "deletion_epoch";
 
 // Advances `query` to the following page. A resent base is a transfer, but no published file: only
 // BaseCollector may remove it, and that is not recorded.
@@ -53,62 +44,6 @@ std::optional<TransferStatus> find_newest_missing_file(const Catalog& catalog, c
        .stream = stream.name,
        .states = {TransferState::kFailed}});
   return newest;
-}
-
-ObjectDescriptor describe_object(const TransferStatus& file) {
-  return {format_file_key(file), file.content->sha256, file.content->is_directory};
-}
-
-// It reads one byte, and so shows cheaply that a copy is still under way or was interrupted.
-bool has_last_byte(ObjectStore& store, const TransferStatus& file) {
-  if (file.content->size_bytes == 0) return true;
-  try {
-    std::array<std::uint8_t, 1> byte{};
-    store.open_range_reader(describe_object(file))(file.content->size_bytes - 1, byte);
-    return true;
-  } catch (const Error& error) {
-    const ErrorCode code = error.get_code();
-    if (code == ErrorCode::kUnavailable) throw;
-    // An unreadable object, as in an archived storage class, may be complete.
-    return code != ErrorCode::kNotFound && code != ErrorCode::kMalformedData &&
-           code != ErrorCode::kInvalidArgument;
-  }
-}
-
-bool is_sequence_shared(const Catalog& catalog, const TransferStatus& file) {
-  if (file.sequence == 0) return false;
-  const CatalogPage page = catalog.list_statuses({.node_name = file.node_name,
-                                                  .direction = file.direction,
-                                                  .stream = file.stream,
-                                                  .sequence = file.sequence});
-  return std::ranges::any_of(page.statuses, [&](const TransferStatus& other) { return other.id != file.id; });
-}
-
-// An object whose removal is denied does not keep the others.
-void remove_objects(ObjectStore& store, const std::vector<std::string>& keys) {
-  DeferredError error;
-  std::vector<BlockingJob> jobs;
-  jobs.reserve(keys.size());
-  for (const std::string& key : keys)
-    jobs.emplace_back([&] { error.run_step([&] { store.remove_object(key); }); });
-  store.run_jobs(jobs);
-  error.throw_if_set();
-  spdlog::info("event=files_deleted count={} first={}", keys.size(), keys.empty() ? "" : keys.front());
-}
-
-void finish_deletion(ObjectStore& store, const std::string& key, DeletionRecord record) {
-  try {
-    remove_objects(store, record.keys);
-  } catch (const Error& error) {
-    throw Error(error.get_code(), "{}; the deletion is recorded, and the removal will be retried",
-                error.what());
-  }
-  record.is_finished = true;
-  try {
-    store.replace_record(key, encode_record(record));
-  } catch (const Error& error) {  // An unfinished record only makes a gateway repeat the removals.
-    if (error.get_code() == ErrorCode::kUnavailable) throw;
-  }
 }
 
 // Whether a known push of pending_push's stream can get `sequence`. The numbers continue those of both the
@@ -139,42 +74,6 @@ bool can_reach_sequence(const Catalog& catalog, const TransferStatus& pending_pu
 }
 
 }  // namespace
-
-bool is_pulled(const TransferStatus& file, const PulledFiles& pulled_files) {
-  return file.direction == Direction::kPush && !file.is_missing &&
-         pulled_files.contains(file.content->sha256);
-}
-
-bool confirm_returned_file(ObjectStore& store, const TransferStatus& file) {
-  const ObjectDescriptor descriptor = describe_object(file);
-  try {
-    if (!has_last_byte(store, file)) return false;
-    if (store.is_remote()) return has_object(store, descriptor);
-    // With nothing staged, this hashes the object and syncs it.
-    return store.expose_object({descriptor, store.create_staging_name()}, StagingOrigin::kUnknown);
-  } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::kUnavailable) throw;
-    spdlog::warn("event=returned_file_unreadable path={} cause={}", file.path, error.what());
-    return false;
-  }
-}
-
-void PublishedFiles::mark_incomplete_files(std::span<TransferStatus> files) const {
-  std::multiset<std::string> keys;
-  for (const TransferStatus& file : files) keys.insert(format_file_key(file));
-  mark_absent_files(files);
-  std::vector<BlockingJob> jobs;
-  for (TransferStatus& file : files) {
-    if (file.is_deleted) continue;
-    // During an unnoticed restore, another push can have got the same sequence number and name.
-    const bool is_path_ambiguous =
-        keys.count(format_file_key(file)) > 1 || is_sequence_shared(catalog_, file);
-    jobs.emplace_back([&, is_path_ambiguous] {
-      file.is_deleted = !(is_path_ambiguous ? confirm_returned_file : has_last_byte)(*store_, file);
-    });
-  }
-  store_->run_jobs(jobs);
-}
 
 std::vector<TransferStatus> PublishedFiles::list_other_pushes_at_path(const TransferStatus& file) const {
   if (file.direction != Direction::kPush || file.sequence == 0) return {};
@@ -446,149 +345,6 @@ std::string PublishedFiles::verify_file(const TransferStatus& file,
     if (error.get_code() == ErrorCode::kUnavailable) throw;
     return error.what();
   }
-}
-
-PulledFiles PublishedFiles::list_pulled_files() const {
-  PulledFiles pulled_files;
-  catalog_.visit_pending_statuses([&](const TransferStatus& status) {
-    if (status.content && status.name.starts_with("objects/"))
-      pulled_files[status.content->sha256] = status.id;
-  });
-  for (const RestoreClaim& claim : collect_restore_claims(*store_, catalog_))
-    pulled_files.try_emplace(claim.sha256, claim.pull_id);
-  return pulled_files;
-}
-
-void PublishedFiles::require_unpulled_files(std::span<const TransferStatus> files) const {
-  const PulledFiles pulled_files = list_pulled_files();
-  for (const TransferStatus& file : files) {
-    if (is_pulled(file, pulled_files)) {
-      const TransferId& pull_id = pulled_files.at(file.content->sha256);
-      throw Error(ErrorCode::kAlreadyExists, "pull {} still reads {}: wait for it, or abandon it",
-                  to_string(pull_id), file.path);
-    }
-  }
-}
-
-void PublishedFiles::fence_deletions() const {
-  const DeletionRecord record{.is_finished = true};
-  for (bool is_appended = false; !is_appended;)
-    is_appended = deletions_->append_record(apply_new_deletions(), record).is_appended;
-}
-
-// A path that holds the file of another push keeps it.
-DeletionRecord PublishedFiles::create_deletion_record(std::span<const TransferStatus> files,
-                                                      DeletionKind kind) const {
-  DeletionRecord record{.is_vanished = kind == DeletionKind::kVanished};
-  std::set<TransferId> ids;
-  for (const TransferStatus& file : files) ids.insert(file.id);
-  for (const TransferStatus& file : files) {
-    record.ids.push_back(file.id);
-    const auto needs_path = [&](const TransferStatus& push) {
-      return !ids.contains(push.id) && (file.is_deleted || push.content->sha256 == file.content->sha256 ||
-                                        confirm_returned_file(*store_, push));
-    };
-    if (!record.is_vanished && !file.is_missing &&
-        std::ranges::none_of(list_other_pushes_at_path(file), needs_path))
-      record.keys.push_back(format_file_key(file));
-  }
-  return record;
-}
-
-void PublishedFiles::delete_files(std::span<const TransferStatus> files, DeletionKind kind) const {
-  OBT_CHECK(!files.empty());
-  DeletionRecord record = create_deletion_record(files, kind);
-  if (files.front().direction == Direction::kPull) {
-    remove_objects(*store_, record.keys);
-    try {
-      catalog_.apply_change({.deleted_ids = record.ids});
-    } catch (const Error& error) {  // Listings of an inbox omit absent files also without this change.
-      spdlog::warn("event=deletion_not_recorded error={}", error.what());
-    }
-    return;
-  }
-  LogPosition end;
-  LogSegment<DeletionRecord> segment;
-  // After a lost response, append_record() reads this very record.
-  for (bool has_freed_space = false; segment.records.empty() || segment.is_restarted ||
-                                     segment.records.front().ids != record.ids ||
-                                     segment.records.front().keys != record.keys;) {
-    try {
-      end = apply_new_deletions();
-      // Another gateway may have deleted the push for which a path was kept.
-      if (record.keys.size() < record.ids.size()) record = create_deletion_record(files, kind);
-      require_unpulled_files(files);  // After `end` is read: see restore_claims.h.
-      segment = deletions_->append_record(end, record);
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kStorageExhausted || std::exchange(has_freed_space, true)) throw;
-      // A full store accepts no restore either. After a crash here, the files count as vanished.
-      require_unpulled_files(files);
-      remove_objects(*store_, record.keys);
-    }
-  }
-  apply_new_deletions();
-  finish_deletion(*store_, deletions_->format_key(end.next_index), std::move(record));
-  // A gateway that has restored a missing file meanwhile may have read the log before this record.
-  for (const TransferStatus& file : files) {
-    if (file.is_missing && list_other_pushes_at_path(file).empty() && confirm_returned_file(*store_, file))
-      store_->remove_object(format_file_key(file));
-  }
-}
-
-void PublishedFiles::delete_unpulled_files(std::vector<TransferStatus>& files, DeletionKind kind) const {
-  while (!files.empty()) {
-    try {
-      return delete_files(files, kind);
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kAlreadyExists) throw;
-      const PulledFiles pulled_files = list_pulled_files();
-      if (std::erase_if(files, [&](const TransferStatus& file) { return is_pulled(file, pulled_files); }) ==
-          0)
-        throw;
-    }
-  }
-}
-
-LogPosition PublishedFiles::apply_new_deletions() const {
-  LogPosition position{.next_index = catalog_.read_position(kAppliedSource),
-                       .epoch = catalog_.read_position(kEpochSource)};
-  for (bool is_at_end = false; !is_at_end;) {
-    const LogSegment<DeletionRecord> segment = deletions_->read_records<DeletionRecord>(position);
-    is_at_end = segment.is_at_end;
-    if (std::exchange(position, segment.end) == segment.end) continue;
-    // A restore may have brought files back.
-    CatalogChange change{
-        .clears_deletions = segment.is_restarted,
-        .positions = {{kAppliedSource, position.next_index}, {kEpochSource, position.epoch}}};
-    if (segment.is_restarted) change.positions[kFinishedSource] = 0;
-    for (const DeletionRecord& record : segment.records) {
-      std::ranges::copy(record.ids, std::back_inserter(change.deleted_ids));
-      if (record.is_vanished || record.is_restated || record.keys.size() == record.ids.size())
-        std::ranges::copy(record.ids, std::back_inserter(change.removed_ids));
-      for (const TransferId& id : record.ids) {
-        change.returned_ids.erase(id);
-        change.restated_ids.erase(id);
-        if (record.is_restated) change.restated_ids.insert(id);
-      }
-      change.returned_ids.insert(record.returned_ids.begin(), record.returned_ids.end());
-    }
-    catalog_.apply_change(change);
-  }
-  return position;
-}
-
-void PublishedFiles::finish_deletions() const {
-  const std::uint64_t record_count = apply_new_deletions().next_index;
-  DeferredError error;
-  for (std::uint64_t index = catalog_.read_position(kFinishedSource); index < record_count; ++index) {
-    const std::string key = deletions_->format_key(index);
-    if (const std::optional<Bytes> bytes = deletions_->read_record(index)) {
-      const auto record = decode_record<DeletionRecord>(key, *bytes);
-      if (!record.is_finished) error.run_step([&] { finish_deletion(*store_, key, record); });
-    }
-    if (!error.is_set()) catalog_.apply_change({.positions = {{kFinishedSource, index + 1}}});
-  }
-  error.throw_if_set();
 }
 
 }  // namespace obt

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/files/deletion_record.h"
+#include "archive/files/file_state.h"
 #include "archive/object_store/record_log.h"
 #include "archive/status/catalog.h"
 #include "format/manifest/restore_path.h"
@@ -20,9 +21,6 @@ struct FilePage : CatalogPage {
 using PulledFiles = std::map<Sha256Digest, TransferId>;  // With a pending pull of each.
 bool is_pulled(const TransferStatus& file, const PulledFiles& pulled_files);
 
-// Whether the path of a missing file holds its content, which is then durable. It reads the whole file.
-bool confirm_returned_file(ObjectStore& store, const TransferStatus& file);
-
 // Methods block and throw Error. The store decides which files exist, because users may delete them there.
 class PublishedFiles {
  public:
@@ -30,6 +28,11 @@ class PublishedFiles {
 
   PublishedFiles(Catalog& catalog, std::shared_ptr<ObjectStore> store)
       : catalog_(catalog), store_(std::move(store)) {}
+
+  // Archive only. A decided push is released, published again or removed only after this has read the store
+  // for that action. It verifies this process's receipts, brings the catalog up to the ends of the pushes'
+  // logs and of the deletion log, and checks the length of each object. It writes nothing to the store.
+  std::vector<StoredFileState> read_file_states(std::span<const TransferStatus> pushes) const;
 
   void mark_absent_files(std::span<TransferStatus> files) const;  // Sets is_deleted.
   // Also of those that are too short, or whose path has the file of another push.
@@ -64,6 +67,7 @@ class PublishedFiles {
   // called for each block, and may throw kUnavailable.
   std::string verify_file(const TransferStatus& file, const std::function<void()>& check_cancellation) const;
 
+  // In file_deletion.cpp.
   PulledFiles list_pulled_files() const;
   // Throws kAlreadyExists if a pending pull reads one of them.
   void delete_files(std::span<const TransferStatus> files, DeletionKind kind = DeletionKind::kRemoval) const;
@@ -79,7 +83,13 @@ class PublishedFiles {
  private:
   // Another file of the stream of `newest_file` that may have been accepted after it.
   std::optional<TransferStatus> find_unordered_file(const TransferStatus& newest_file) const;
-  DeletionRecord create_deletion_record(std::span<const TransferStatus> files, DeletionKind kind) const;
+  bool is_path_needed(const StoredFileState& state, const std::set<TransferId>& deleted_ids) const;
+  DeletionRecord create_deletion_record(std::span<const TransferStatus> pushes, DeletionKind kind) const;
+  // Returns the record's index. It updates `record` if other deletions precede it.
+  std::uint64_t append_deletion_record(std::span<const TransferStatus> pushes, DeletionKind kind,
+                                       DeletionRecord& record) const;
+  DeletionRecord omit_needed_paths(DeletionRecord record) const;
+  void delete_inbox_files(std::span<const TransferStatus> files, DeletionKind kind) const;
   void require_unpulled_files(std::span<const TransferStatus> files) const;
   // Visits the matches for which the store contradicts query.is_deleted.
   void visit_contradicted_files(CatalogQuery query, const BatchVisitor& visitor) const;

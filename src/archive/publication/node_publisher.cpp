@@ -382,7 +382,7 @@ void NodePublisher::handle_segment(const BatchSegment& segment) {
     // The reopening follows the restatements in the logs of former names, which the client must then index.
     has_chain_update |=
         commit.chain_update || commit.assignment || (commit.reopened_epoch > 0 && has_former_name());
-    for (const Decision& decision : commit.decisions) apply_decision(decision);
+    for (const Decision& decision : commit.decisions) apply_decision(decision, segment.is_appended);
     for (const TransferId& id : commit.lost_ids) {
       if (context_.pending_streams.contains(id)) context_.pending_streams.at(id)->handle_lost_object(id);
     }
@@ -419,7 +419,9 @@ void NodePublisher::apply_chain_update(const ChainUpdate& update) {
   }
 }
 
-void NodePublisher::apply_decision(const Decision& decision) {
+void NodePublisher::apply_decision(const Decision& decision, bool is_appended) {
+  const bool is_own_commit =
+      is_appended && !restatements_.contains(decision.manifest.id) && !decision.is_missing;
   // A record of a file's publication does not replace the restatement of its loss.
   if (const auto restatement = restatements_.find(decision.manifest.id); restatement != restatements_.end()) {
     const Decision& restated = restatement->second;
@@ -427,10 +429,11 @@ void NodePublisher::apply_decision(const Decision& decision) {
                                   restated.kind == decision.kind && restated.time == decision.time;
     if (!is_loss_unlogged) restatements_.erase(restatement);
   }
-  const std::optional<PublicationOutcome> outcome =
-      get_stream(decision.manifest.stream).apply_decision(decision);
+  std::optional<PublicationOutcome> outcome = get_stream(decision.manifest.stream).apply_decision(decision);
   if (context_.pending_streams.contains(decision.manifest.id)) add_manifest_lineage(decision.manifest);
-  if (outcome) context_.client.handle_outcome(*outcome);
+  if (!outcome) return;
+  outcome->is_own_commit = is_own_commit;
+  context_.client.handle_outcome(*outcome);
 }
 
 SnapshotRecord NodePublisher::create_snapshot() const {

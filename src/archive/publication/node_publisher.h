@@ -62,7 +62,7 @@ class NodePublisher {
   void handle_batch_result(const BatchSegment& segment, std::size_t callback_count);
   void handle_segment(const BatchSegment& segment);
   void apply_chain_update(const ChainUpdate& update);
-  void apply_decision(const Decision& decision);
+  void apply_decision(const Decision& decision, bool is_appended = false);
   SnapshotRecord create_snapshot() const;
   void write_snapshot();
   void start_snapshot_search();

@@ -26,7 +26,8 @@ struct PublicationOutcome {
   WallTime time;
   std::string node_name;
   bool is_order_unproven = false;
-  bool is_missing = false;  // The store has lost its object: see NodePublisher::restate_outcomes().
+  bool is_missing = false;     // The store has lost its object: see NodePublisher::restate_outcomes().
+  bool is_own_commit = false;  // This process has just exposed the object, if there is one, and committed it.
 };
 
 // Which silent ground nodes a survey waits for.

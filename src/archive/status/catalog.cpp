@@ -232,14 +232,13 @@ std::map<TransferId, TransferStatus> Catalog::list_unwritten_matches(const Catal
 
 CatalogPage Catalog::list_statuses(const CatalogQuery& query) const {
   std::map<TransferId, TransferStatus> matches = list_unwritten_matches(query);
+  std::set<TransferId> decided_ids;
   CatalogQuery stored_query = query;
   stored_query.limit = std::max(query.limit, query.limit + 1);
   run_on_database([&](CatalogDatabase& database) {
-    // Only the database knows of deletions, and a log's reader can store a status before its record is
-    // written.
     std::erase_if(matches, [&](const auto& item) {
-      const auto stored_status =
-          is_final(item.second.state) ? database.read_status(item.first) : std::nullopt;
+      const std::optional<TransferStatus> stored_status = read_newer_status(database, item.second);
+      if (stored_status && !is_final(item.second.state)) decided_ids.insert(item.first);
       return stored_status && stored_status->is_deleted;
     });
     for (TransferStatus& status : database.list_statuses(stored_query)) {
@@ -248,6 +247,13 @@ CatalogPage Catalog::list_statuses(const CatalogQuery& query) const {
       match = std::move(status);
     }
   });
+  if (!decided_ids.empty()) {  // They have displaced other matches from the page.
+    auto lock = acquire_lock();
+    std::erase_if(decided_ids, [this](const TransferId& id) { return !pending_statuses_.contains(id); });
+    published_ids_.merge(decided_ids);
+    lock.unlock();
+    return list_statuses(query);
+  }
   CatalogPage page{.is_truncated = matches.size() > query.limit};
   while (matches.size() > query.limit) matches.erase(matches.begin());
   page.statuses.reserve(matches.size());

@@ -109,6 +109,9 @@ class Catalog {
   void run_on_database(const std::function<void(CatalogDatabase&)>& operation) const;
   void run_on_current_database(const std::function<void(CatalogDatabase&)>& operation,
                                Freshness freshness = Freshness::kCurrent) const;
+  std::optional<TransferStatus> read_newer_status(CatalogDatabase& database,
+                                                  const TransferStatus& status) const;
+  void merge_stored_status(TransferStatus& status) const;
   void open_database() const;
   void discard_database(const Error& error) const;
   void start_write();
@@ -141,8 +144,8 @@ class Catalog {
   RecentStatuses recent_statuses_{store_};
   mutable std::unordered_map<TransferId, TransferStatus> cached_statuses_;  // Loaded from the database.
   mutable std::unordered_map<std::string, TransferId> cached_ids_by_idempotency_key_;
-  mutable std::deque<TransferId> cached_ids_;  // The oldest first.
-  std::set<TransferId> published_ids_;  // Pending in memory, although the database has their publication.
+  mutable std::deque<TransferId> cached_ids_;   // The oldest first.
+  mutable std::set<TransferId> published_ids_;  // Pending in memory, although the database has their outcome.
   CatalogCounts pending_counts_;
   PendingIndex pending_index_;
   mutable CatalogCounts unwritten_counts_;

@@ -179,7 +179,7 @@ void Catalog::apply_change(const CatalogChange& change) {
     const auto lock = acquire_lock();
     written_counts_ = std::move(counts);
     for (const CatalogRow& row : change.rows) {
-      if (!row.status.path.empty() && pending_statuses_.contains(row.status.id))
+      if (row.status.direction == Direction::kPush && pending_statuses_.contains(row.status.id))
         published_ids_.insert(row.status.id);
     }
   });
@@ -232,22 +232,36 @@ void Catalog::load_idempotency_key(const std::string& key) const {
   });
 }
 
-// Only the database knows of all deletions.
+// The database's status, if it takes precedence over the one in memory. Only the database knows of all
+// deletions, and a reader of a publication log can store an outcome, and so its event, before the loop learns
+// of it.
+std::optional<TransferStatus> Catalog::read_newer_status(CatalogDatabase& database,
+                                                         const TransferStatus& status) const {
+  const bool is_pending = !is_final(status.state);
+  if (is_pending && status.direction == Direction::kPull) return std::nullopt;
+  std::optional<TransferStatus> stored_status = database.read_status(status.id);
+  if (!stored_status || !(is_pending || status.is_deleted || stored_status->is_deleted)) return std::nullopt;
+  complete_status(*stored_status);
+  return stored_status;
+}
+
+void Catalog::merge_stored_status(TransferStatus& status) const {
+  try {
+    run_on_database(
+        [&](CatalogDatabase& database) { status = read_newer_status(database, status).value_or(status); });
+  } catch (const Error&) {
+    if (is_final(status.state)) throw;
+  }
+}
+
 std::optional<TransferStatus> Catalog::read_status(const TransferId& id) const {
   std::optional<TransferStatus> status = find_status(id);
-  const bool is_pending = status && !is_final(status->state);
-  if (is_pending && status->direction == Direction::kPull) return status;
-  try {
-    // A reader of a publication log can store an outcome, and so its event, before the loop learns of it.
-    run_on_database([&](CatalogDatabase& database) {
-      const std::optional<TransferStatus> stored_status = database.read_status(id);
-      if (stored_status && (is_pending ? !stored_status->path.empty()
-                                       : !status || status->is_deleted || stored_status->is_deleted))
-        complete_status(status.emplace(*stored_status));
-    });
-  } catch (const Error&) {
-    if (!is_pending) throw;
+  if (status) {
+    merge_stored_status(*status);
+    return status;
   }
+  run_on_database([&](CatalogDatabase& database) { status = database.read_status(id); });
+  if (status) complete_status(*status);
   return status;
 }
 
@@ -294,6 +308,10 @@ void Catalog::remove_uncommitted_changes(std::vector<TransferStatus>& statuses) 
   });
   for (TransferStatus& status : statuses) {
     if (ids.contains(status.id)) status = *uncommitted_changes_.at(status.id).committed_status;
+  }
+  lock.unlock();
+  for (TransferStatus& status : statuses) {
+    if (ids.contains(status.id)) merge_stored_status(status);
   }
 }
 

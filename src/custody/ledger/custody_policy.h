@@ -15,6 +15,13 @@ class CustodyPolicy {
   virtual bool admit_manifest(const Manifest& manifest) = 0;
   virtual bool admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) = 0;
   virtual bool is_released(const TransferId& id) const = 0;
+  // Precedes the reply to a query about `ids`. It may call back later, but must do so soon.
+  virtual void prepare_reply(const std::vector<TransferId>& /*ids*/, const std::function<void()>& callback) {
+    callback();
+  }
+  virtual Holding describe_holding_without_entry(NodeId /*recipient*/, const TransferId& id) {
+    return {.id = id, .is_released = is_released(id)};
+  }
   virtual bool is_decommissioned(NodeId /*node*/) const { return false; }
   // The storage for further fragments from `peer`.
   virtual std::uint64_t get_credit_bytes(NodeId peer) const = 0;

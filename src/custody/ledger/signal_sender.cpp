@@ -87,7 +87,7 @@ void SignalSender::broadcast_status() {
 void SignalSender::add_holding(NodeId recipient, const TransferId& id, CustodySignal& signal) {
   const CustodyEntry* entry = ledger_.find_entry(id);
   if (entry == nullptr)
-    return signal.holdings.push_back({.id = id, .is_released = context_.policy->is_released(id)});
+    return signal.holdings.push_back(context_.policy->describe_holding_without_entry(recipient, id));
   const IntervalSet& durable_ranges = context_.store.get_durable_ranges(entry->id);  // No external payload.
   Claim claim{.manifest_revision = entry->get_manifest_revision(), .ranges = durable_ranges};
   context_.policy->complete_claim(*entry, recipient, claim);
@@ -165,14 +165,18 @@ void SignalSender::handle_query(const MessageOrigin& origin, const CustodyQuery&
   query_observers.notify_observers(peer, query);
   // The first commit drains pending writes, so that the reply covers every fragment that preceded the query.
   ledger_.commit_changes([this, peer, query] {
-    prepare_signal(peer, query.ids,
-                   [this, peer, nonce = query.nonce, custodians = query.custodians](CustodySignal& signal) {
-                     --pending_query_counts_[peer];
-                     signal.query_nonce = nonce;
-                     signal.silent_nodes = measure_silences(custodians);
-                     router_.send_message(peer, signal);
-                   });
+    context_.policy->prepare_reply(query.ids, [this, peer, query] { send_reply(peer, query); });
   });
+}
+
+void SignalSender::send_reply(NodeId peer, const CustodyQuery& query) {
+  prepare_signal(peer, query.ids,
+                 [this, peer, nonce = query.nonce, custodians = query.custodians](CustodySignal& signal) {
+                   --pending_query_counts_[peer];
+                   signal.query_nonce = nonce;
+                   signal.silent_nodes = measure_silences(custodians);
+                   router_.send_message(peer, signal);
+                 });
 }
 
 }  // namespace obt

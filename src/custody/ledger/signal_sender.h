@@ -37,6 +37,7 @@ class SignalSender {
   void flush_signals();
   void send_pending_signal(NodeId peer, PendingSignal& pending);
   void handle_query(const MessageOrigin& origin, const CustodyQuery& query);
+  void send_reply(NodeId peer, const CustodyQuery& query);
 
   NodeContext& context_;
   LinkLayer& link_;

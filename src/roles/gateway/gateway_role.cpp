@@ -35,7 +35,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
              std::bind_front(&ChainService::is_history_known, &chains_),
              std::bind_front(&GatewayRole::is_catalog_current, this),
              std::bind_front(&GatewayRole::may_collect_bases, this)),
-      spill_cleaner_(agent_.context, agent_.peers, catalog_, *archive.get_object_store(),
+      spill_cleaner_(agent_.context, agent_.peers, catalog_, archive.get_object_store(),
                      std::bind_front(&GatewayRole::is_catalog_current, this)),
       pulls_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
              sources_, shards_, command_log_,
@@ -80,7 +80,7 @@ void GatewayRole::connect_pushes() {
       [this](const TransferStatus& status) { spill_cleaner_.handle_outcome(status.id); });
   statuses_.issue_receipt = [this](const TransferStatus& status) -> std::optional<Receipt> {
     const NodeId node = status.orbital_node;
-    if (!publication_.may_release_transfer(status.direction, node)) return std::nullopt;
+    if (!publication_.get_release_gate().has_valid_outcomes()) return std::nullopt;
     return archive_monitor_.get_receipt(
         status.direction == Direction::kPull && agent_.context.is_orbital(node)
             ? pulls_.get_log_key(node)

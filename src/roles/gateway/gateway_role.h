@@ -53,11 +53,12 @@ class GatewayRole final : public TransferEndpoint {
   bool admit_fragment(NodeId, const PayloadDescriptor& descriptor, Range) override {
     return space_.admit_fragment(descriptor);
   }
-  bool is_released(const TransferId& id) const override {
-    if (!can_release_copies(catalog_, id)) return false;
-    const TransferStatus status = *catalog_.find_status(id);
-    return status.direction == Direction::kPull ||
-           publication_.may_release_transfer(status.direction, status.orbital_node);
+  bool is_released(const TransferId& id) const override { return publication_.has_outcome(id); }
+  void prepare_reply(const std::vector<TransferId>& ids, const std::function<void()>& callback) override {
+    publication_.get_release_gate().prepare_reply(ids, callback);
+  }
+  Holding describe_holding_without_entry(NodeId recipient, const TransferId& id) override {
+    return publication_.get_release_gate().describe_holding(recipient, id);
   }
   std::uint64_t get_credit_bytes(NodeId) const override {
     return compute_gateway_credit(agent_.context.store);

@@ -1,7 +1,6 @@
 #include "archive/status/catalog.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <fstream>
 #include <future>
@@ -213,16 +212,35 @@ TEST_F(CatalogTest, StoredPublicationPrecedesAPendingStatus) {
 }
 
 // Expected to fail. The owner's mirrored status arrives after this gateway has indexed the publication.
-TEST_F(CatalogTest, KnownIssueLateMirroredStatusListsAVisiblePushAsPending) {
+TEST_F(CatalogTest, LateMirroredStatusDoesNotListAVisiblePushAsPending) {
   TransferStatus outcome = make_status(1, TransferState::kVisible);
   outcome.path = "/new/objects/sat/a/00000001/file";
   catalog->apply_change({.rows = {{outcome}}});
   catalog->set_status(make_status(1, TransferState::kActive));
+  EXPECT_TRUE(catalog->list_statuses({.states = {TransferState::kActive}}).statuses.empty());
   EXPECT_EQ(catalog->read_status({1, 0}).value().state, TransferState::kVisible);
   EXPECT_EQ(catalog->list_statuses({}).statuses.at(0).state, TransferState::kVisible);
-  const std::size_t active_count =
-      catalog->list_statuses({.states = {TransferState::kActive}}).statuses.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(active_count, 0), "active_count");
+}
+
+TEST_F(CatalogTest, StoredOutcomesLeaveAPageOfPendingPushesComplete) {
+  for (int number = 2; number <= 600; ++number)
+    catalog->apply_change({.rows = {{make_status(number, TransferState::kAbandoned)}}});
+  for (int number = 1; number <= 600; ++number)
+    catalog->set_status(make_status(number, TransferState::kQueued));
+  EXPECT_EQ(catalog->read_status({2, 0}).value().state, TransferState::kAbandoned);
+  const CatalogPage page = catalog->list_statuses({.states = {TransferState::kQueued}, .limit = 2});
+  ASSERT_EQ(page.statuses.size(), 1u);
+  EXPECT_EQ(page.statuses[0].id, (TransferId{1, 0}));
+}
+
+// The loop does not run, so the journal's commit of the outcome is late.
+TEST_F(CatalogTest, UncommittedOutcomeDoesNotRevertAStoredOne) {
+  catalog->set_status(make_status(1, TransferState::kActive));
+  catalog->apply_change({.rows = {{make_status(1, TransferState::kVisible)}}});
+  catalog->set_status(make_status(1, TransferState::kVisible));
+  std::vector<TransferStatus> statuses = catalog->list_statuses({}).statuses;
+  catalog->remove_uncommitted_changes(statuses);
+  EXPECT_EQ(statuses.at(0).state, TransferState::kVisible);
 }
 
 TEST_F(CatalogTest, PagesListEveryMatchOnce) {

@@ -39,6 +39,7 @@ const std::map<std::string_view, ProblemRule> kProblemRules{
     {"publication_blocked",
      {.causes = {kStoreError, kDiskError, kDiskLoss, kRecordLoss, kCorruption, kFileLoss, kPause}}},
     {"quarantined_files", {}},
+    {"release_blocked", {.causes = {kFileLoss, kStoreError, kDiskError, kDiskLoss}, .is_persistent = true}},
     {"store_empty", {.causes = {kStoreError}}},
     {"store_foreign", {}},
     {"store_unavailable", {.causes = {kStoreError, kDiskError, kPause}}},

@@ -39,6 +39,7 @@ void DrainMonitor::run_due_actions() {
   decommission_destroyed_nodes();
   abandon_failed_transfers();
   abandon_missing_deltas();
+  record_taken_files();
 }
 
 // Pulls and the inbox are always entitled to half of a node's storage (docs/pulls.md).
@@ -140,6 +141,25 @@ void DrainMonitor::abandon_missing_deltas() {
           WorkLane::kRequest,
           [files, file] {
             files.delete_files({&file, 1});
+          },
+          [](const std::optional<Error>&) {});
+    }
+  }
+}
+
+// The remedy of `release_blocked` for a file that the simulated user has removed from the store.
+void DrainMonitor::record_taken_files() {
+  for (const NodeId id : context_.cluster.list_nodes(Role::kArchive)) {
+    SimulatedNode& gateway = nodes_.at(id);
+    if (!gateway.is_responsive()) continue;
+    Catalog& catalog = gateway.get_engine().get_catalog();
+    for (const Problem& problem : gateway.list_problems("release_blocked")) {
+      const std::optional<TransferStatus> file = catalog.read_status(parse_transfer_id(problem.transfer_id));
+      if (!file || file->is_deleted || !publications_.was_deleted(file->path)) continue;
+      gateway.get_loop().submit_work(
+          WorkLane::kRequest,
+          [files = PublishedFiles(catalog, gateway.find_archive()->get_object_store()), file] {
+            files.delete_files({&*file, 1}, DeletionKind::kVanished);
           },
           [](const std::optional<Error>&) {});
     }

@@ -21,6 +21,7 @@ class DrainMonitor {
   void decommission_destroyed_nodes();
   void abandon_failed_transfers();  // Adds a violation if one need not have failed.
   void abandon_missing_deltas();
+  void record_taken_files();
   void audit_failure(const TransferStatus& status);
   void audit_gap(const TransferStatus& successor);
 

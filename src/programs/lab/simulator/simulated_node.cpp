@@ -88,11 +88,15 @@ void SimulatedNode::receive_datagram(NodeId sender, Bytes datagram) {
   });
 }
 
-bool SimulatedNode::lists_problem(std::string_view kind, const std::string& subject) const {
+std::vector<Problem> SimulatedNode::list_problems(std::string_view kind) const {
   const NodeSnapshot snapshot = get_engine().get_snapshot();
-  return std::ranges::any_of(snapshot.nodes.front().problems, [&](const ProblemGroup& group) {
-    return group.kind == kind && std::ranges::count(group.examples, subject, &Problem::subject) > 0;
-  });
+  const std::vector<ProblemGroup>& groups = snapshot.nodes.front().problems;
+  const auto group = std::ranges::find(groups, kind, &ProblemGroup::kind);
+  return group == groups.end() ? std::vector<Problem>() : group->examples;
+}
+
+bool SimulatedNode::lists_problem(std::string_view kind, const std::string& subject) const {
+  return std::ranges::count(list_problems(kind), subject, &Problem::subject) > 0;
 }
 
 void SimulatedNode::block_in_job(Duration duration) {

@@ -58,6 +58,7 @@ class SimulatedNode final : private DatagramSocket, private StreamNetwork, priva
   SimulatedFileSystem& get_store_disk() const { return store_disk_; }
   const NodeFileSystem& get_file_system() const { return file_system_; }
   NodeFileSystem& get_file_system() { return file_system_; }
+  std::vector<Problem> list_problems(std::string_view kind) const;
   bool lists_problem(std::string_view kind, const std::string& subject) const;
   std::uint64_t count_inbox_bytes() const;
   bool is_running() const { return engine_ != nullptr; }

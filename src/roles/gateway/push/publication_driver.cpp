@@ -4,12 +4,6 @@
 
 namespace obt {
 
-bool can_release_copies(const Catalog& catalog, const TransferId& id) {
-  const std::optional<TransferStatus> status =
-      catalog.has_final_status(id) ? catalog.find_status(id) : std::nullopt;
-  return status && is_final(get_reported_state(*status));
-}
-
 PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Archive& archive,
                                      const NodeContext& context, PeerTable& peers, Ledger& ledger,
                                      Catalog& catalog, StatusPublisher& statuses, FailureDetector& failures,
@@ -28,27 +22,18 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
                                              archive.get_object_store())),
       indexer_(context.loop, context.problems, catalog, archive.get_object_store(), *publisher_,
                context.get_name(context.self)),
-      recovery_(context, monitor, catalog, archive.get_object_store(), *publisher_) {
-  // A stopped gateway takes custody of decided pushes too.
-  release_scan_.start();
-  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital))
-    publisher_->get_node(node).refresh_outcomes([this] { release_scan_.start(); });
-  monitor_.obstacle_observers.add_observer([this] { release_scan_.start(); });
-  recovery_.completion_observers.add_observer([this] {
-    release_scan_.start();
-    // handle_outcome() does not report a missing file of a former name, whose copy may be here already.
-    ownership_scan_.start();
-  });
-  // A missing file can return without a decision, while this gateway collects a copy.
-  indexer_.return_observers.add_observer([this] { release_scan_.start(); });
+      recovery_(context, monitor, catalog, archive.get_object_store(), *publisher_),
+      release_gate_(context, ledger, catalog, statuses, monitor, archive.get_object_store(),
+                    std::bind_front(&PublicationDriver::handle_file_state, this)) {
+  // handle_outcome() does not report a missing file of a former name, whose copy may be here already.
+  recovery_.completion_observers.add_observer([this] { entry_scan_.start(); });
   using enum EntryEvent;
   ledger_.subscribe({kCreated, kManifestChanged, kRangesStored, kRangesDropped, kRequestChanged},
-                    std::bind_front(&PublicationDriver::update_publisher, this));
-  ledger_.subscribe({kCreated}, std::bind_front(&PublicationDriver::release_if_deleted, this));
+                    std::bind_front(&PublicationDriver::handle_entry_change, this));
   failures_.change_observers.add_observer(std::bind_front(&PublicationDriver::handle_failure_change, this));
   peers_.ownership_observers.add_observer([this] {
     for (const TransferId& id : publisher_->list_missing_ids()) track_missing_push(id);
-    ownership_scan_.start();
+    entry_scan_.start();
   });
   decommissions.change_observers.add_observer([this] { refresh_logs(); });
   // Until a renamed node's log is moved, another gateway may publish in the log of its former name, which no
@@ -58,10 +43,10 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
   });
 }
 
-bool PublicationDriver::may_release_transfer(Direction direction, NodeId orbital_node) const {
-  return monitor_.get_failed_receipts().empty() && monitor_.has_recovered_stored_epoch() &&
-         (direction == Direction::kPull ||
-          (monitor_.has_current_store() && publisher_->has_read_log(orbital_node)));
+bool PublicationDriver::has_outcome(const TransferId& id) const {
+  const std::optional<TransferStatus> status =
+      catalog_.has_final_status(id) ? catalog_.find_status(id) : std::nullopt;
+  return status && is_final(get_reported_state(*status));
 }
 
 void PublicationDriver::refresh_logs() {
@@ -96,22 +81,14 @@ void PublicationDriver::abandon_predecessors(CustodyEntry& entry) {
   ledger_.raise_event(entry, EntryEvent::kRequestChanged);
 }
 
-// The archive has lost the push's file, and no complete copy remains.
-bool PublicationDriver::has_failed_recovery(const CustodyEntry& entry) const {
-  return failures_.find_failure(entry.id) && catalog_.has_final_status(entry.id);
+void PublicationDriver::handle_entry_change(CustodyEntry& entry) {
+  if (entry.direction == Direction::kPull || !catalog_.has_final_status(entry.id))
+    return submit_to_publisher(entry);
+  // Only the last fragment of a watched push permits a new action.
+  if (!release_gate_.is_watched(entry.id) || ledger_.has_whole_payload(entry)) request_release(entry.id);
 }
 
-void PublicationDriver::update_publisher(CustodyEntry& entry) {
-  // Only the owner hears whether the node still holds a missing file, so only it collects the copy.
-  if (entry.direction == Direction::kPush && !is_owner(entry.orbital_node) &&
-      catalog_.has_final_status(entry.id) && !has_outcome(entry.id)) {
-    publisher_->remove_manifest(entry.id);
-    return ledger_.release_entry(entry);
-  }
-  if (has_failed_recovery(entry)) {
-    publisher_->remove_manifest(entry.id);
-    return release_transfer(entry.id);
-  }
+void PublicationDriver::submit_to_publisher(CustodyEntry& entry) {
   if (!entry.manifest) return update_missing_push(entry);
   if (entry.direction == Direction::kPull) return;
   publisher_->add_manifest(*entry.manifest);
@@ -138,7 +115,7 @@ void PublicationDriver::update_missing_push(CustodyEntry& entry) {
     // Fragments that belong to no known stream and have no source can be discarded without a decision.
     statuses_.finalize_status(statuses_.describe_entry(entry), TransferState::kAbandoned, 0,
                               context_.get_wall_time());
-    release_transfer(entry.id);
+    request_release(entry.id);
   }
 }
 
@@ -182,7 +159,7 @@ void PublicationDriver::handle_obstacle(NodeId orbital_node, const TransferId& i
 }
 
 void PublicationDriver::handle_failure_change(CustodyEntry& entry) {
-  if (has_failed_recovery(entry)) return ledger_.raise_event(entry, EntryEvent::kRequestChanged);
+  if (catalog_.has_final_status(entry.id)) return request_release(entry.id);
   statuses_.schedule_update(entry.id);
   if (!entry.manifest) {
     if (entry.is_abandonment_requested) ledger_.raise_event(entry, EntryEvent::kRequestChanged);
@@ -222,7 +199,7 @@ void PublicationDriver::handle_final_notice(const MessageOrigin& origin, const F
   CustodyEntry* entry = ledger_.find_entry(notice.id);
   if (status && status->name.empty() && (entry == nullptr || !entry->manifest)) {
     statuses_.finalize_status(*status, notice.state, notice.sequence, notice.time);
-    release_transfer(notice.id);
+    request_release(notice.id);
     track_missing_push(notice.id);
   } else if (entry != nullptr) {
     // The sender may have lacked the manifest. This gateway has it, so it can record the decision in the log.
@@ -245,11 +222,11 @@ void PublicationDriver::handle_outcome(const PublicationOutcome& outcome) {
   }
   statuses_.publish_outcome(outcome);
   outcome_observers.notify_observers(outcome);
-  // A remaining copy of a missing file is behind the stream's cursor, so the publisher writes it to
-  // recovered/.
-  if (const CustodyEntry* entry = ledger_.find_entry(outcome.manifest.id); entry && outcome.is_missing)
-    return ledger_.raise_event(*entry, EntryEvent::kRequestChanged);
-  release_transfer(outcome.manifest.id);
+  if (outcome.is_own_commit && release_gate_.record_own_commit(outcome.manifest.id)) {
+    release_push(outcome.manifest.id);
+  } else {
+    request_release(outcome.manifest.id);
+  }
   // Its successor now waits for what the abandoned push waits for.
   if (outcome.state == TransferState::kAbandoned && outcome.sequence == 0)
     status_scan_.start(outcome.manifest.orbital_node);
@@ -259,7 +236,7 @@ void PublicationDriver::load_outcomes(const std::vector<TransferId>& ids,
                                       const std::function<void()>& callback) {
   const auto release_decided_transfers = [this, ids, callback] {
     for (const TransferId& id : ids) {
-      if (has_outcome(id)) release_transfer(id);
+      if (has_outcome(id)) request_release(id);
     }
     callback();
   };
@@ -294,12 +271,34 @@ void PublicationDriver::handle_store_error(NodeId orbital_node, const std::optio
       is_blocked ? std::optional(Reason{ReasonCode::kStoreUnavailable, error->what()}) : std::nullopt);
 }
 
-void PublicationDriver::release_transfer(const TransferId& id) {
+void PublicationDriver::request_release(const TransferId& id) {
+  const CustodyEntry* entry = ledger_.find_entry(id);
+  if (entry != nullptr && entry->direction == Direction::kPush) release_gate_.request_read(id);
+}
+
+void PublicationDriver::handle_file_state(const StoredFileState& state) {
+  CustodyEntry* entry = ledger_.find_entry(state.push.id);
+  if (entry == nullptr) return;
+  if (allows_release(state.condition)) return release_push(entry->id);
+  if (state.condition == FileCondition::kLost) return republish_lost_file(*entry);
+  publisher_->remove_manifest(entry->id);  // The copy stays until an operator has dealt with the file.
+}
+
+void PublicationDriver::republish_lost_file(CustodyEntry& entry) {
+  if (failures_.find_failure(entry.id)) return release_push(entry.id);  // No complete copy remains.
+  if (is_owner(entry.orbital_node) || ledger_.has_whole_payload(entry)) return submit_to_publisher(entry);
+  // Only the owner hears whether the node still holds the rest, so only it collects a copy.
+  publisher_->remove_manifest(entry.id);
+  ledger_.release_entry(entry);
+}
+
+// Drops this gateway's copy, and tells the other holders to drop theirs.
+void PublicationDriver::release_push(TransferId id) {
   CustodyEntry* entry = ledger_.find_entry(id);
-  if (entry == nullptr || (!may_release_transfer(entry->direction, entry->orbital_node) && has_outcome(id)))
-    return;
+  if (entry == nullptr) return;
   OBT_CHECK(catalog_.has_final_status(id));
-  if (catalog_.find_status(id)->state == TransferState::kVisible) publisher_->remove_manifest(id);
+  // An abandoned push keeps its position until it has a sequence number.
+  if (catalog_.find_status(id)->state != TransferState::kAbandoned) publisher_->remove_manifest(id);
   std::set<NodeId> recipients = peers_.get_open_gateways();
   for (const auto& [peer, progress] : entry->peers) {
     if (peers_.is_open(peer)) recipients.insert(peer);
@@ -310,28 +309,6 @@ void PublicationDriver::release_transfer(const TransferId& id) {
   ledger_.release_entry(*entry);
 }
 
-// A missing file can return and be deleted between two checks of the indexer. Its status in memory then keeps
-// is_missing, so a late manifest creates an entry that no node will complete.
-void PublicationDriver::release_if_deleted(const CustodyEntry& entry) {
-  if (entry.direction != Direction::kPush || !catalog_.has_final_status(entry.id) || has_outcome(entry.id))
-    return;
-  read_stored_status(entry.id, [this](const TransferStatus& status) {
-    if (status.is_deleted && !status.is_missing && catalog_.has_final_status(status.id) &&
-        may_release_transfer(status.direction, status.orbital_node))
-      release_transfer(status.id);
-  });
-}
-
-// `callback` gets an empty status if the catalog cannot be read.
-void PublicationDriver::read_stored_status(const TransferId& id,
-                                           const std::function<void(const TransferStatus&)>& callback) {
-  const auto status = std::make_shared<TransferStatus>();
-  context_.loop.submit_work(
-      WorkLane::kRequest,
-      [this, id, status] { *status = catalog_.read_status(id).value_or(TransferStatus()); },
-      [status, callback](const std::optional<Error>&) { callback(*status); });
-}
-
 void PublicationDriver::handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) {
   CustodyEntry* entry = ledger_.find_entry(id);
   if (entry == nullptr) return;
@@ -339,19 +316,8 @@ void PublicationDriver::handle_corrupt_ranges(const TransferId& id, const Interv
   corruption_observers.notify_observers(*entry);
 }
 
-// The delta of a missing file is kept, because its base may return, until that file is abandoned. Only the
-// catalog's database learns of that.
 void PublicationDriver::handle_missing_base(const TransferId& id) {
-  CustodyEntry* entry = ledger_.find_entry(id);
-  if (entry == nullptr) return;
-  if (catalog_.has_final_status(id) && failures_.has_source_lost(*entry)) {
-    read_stored_status(id, [this](const TransferStatus& status) {
-      if (!status.is_deleted) return;
-      catalog_.amend_status(status);
-      release_transfer(status.id);
-    });
-  }
-  missing_base_observers.notify_observers(*entry);
+  if (CustodyEntry* entry = ledger_.find_entry(id)) missing_base_observers.notify_observers(*entry);
 }
 
 void PublicationDriver::handle_failure(const TransferId& id, const std::string& reason) {

@@ -1,4 +1,8 @@
 // Feeds a gateway's pushes to the publisher, and releases them once they are decided.
+//
+// A push's last fragment leads to handle_entry_change() and submit_to_publisher(). The publisher verifies and
+// commits the file, and calls handle_outcome(). That calls release_push() at once for this process's own
+// commit. For any other decision, ReleaseGate first reads the store, and calls handle_file_state().
 #pragma once
 
 #include "archive/publication/archive.h"
@@ -6,11 +10,9 @@
 #include "archive/status/status_publisher.h"
 #include "roles/gateway/push/failure_detector.h"
 #include "roles/gateway/push/ground_survey.h"
+#include "roles/gateway/push/release_gate.h"
 
 namespace obt {
-
-// Whether a gateway needs no copy of the transfer: it is final, and the archive has not lost its file.
-bool can_release_copies(const Catalog& catalog, const TransferId& id);
 
 class PublicationDriver final : private PublisherClient {
  public:
@@ -23,9 +25,9 @@ class PublicationDriver final : private PublisherClient {
   CatalogIndexer& get_indexer() { return indexer_; }
   const LogRecovery& get_recovery() const { return recovery_; }
   bool is_catching_up() const { return !indexer_.is_complete() || !recovery_.is_finished(); }
-  // False from a rollback until the catalog says which files the store has lost. For a push, also false
-  // while this process cannot have noticed a rollback.
-  bool may_release_transfer(Direction direction, NodeId orbital_node) const;
+  ReleaseGate& get_release_gate() { return release_gate_; }
+  // Whether the gateway takes no data of the transfer: it is final, and its file is not logged as missing.
+  bool has_outcome(const TransferId& id) const override;
   void refresh_catalog(const std::string& node_name, std::function<void()> callback);  // See Engine.
   void handle_recovery(NodeId gateway, std::uint64_t epoch);
   void abandon_predecessors(CustodyEntry& entry);
@@ -42,7 +44,6 @@ class PublicationDriver final : private PublisherClient {
 
  private:
   void handle_outcome(const PublicationOutcome& outcome) override;
-  bool has_outcome(const TransferId& id) const override { return can_release_copies(catalog_, id); }
   void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) override;
   void handle_failure(const TransferId& id, const std::string& reason) override;
   void handle_local_copy_mismatch(const TransferId&) override {}
@@ -72,16 +73,17 @@ class PublicationDriver final : private PublisherClient {
   void handle_obstacle(NodeId orbital_node, const TransferId& id, const Obstacle& obstacle) override;
 
   void refresh_logs();
-  bool has_failed_recovery(const CustodyEntry& entry) const;
-  void update_publisher(CustodyEntry& entry);
+  void handle_entry_change(CustodyEntry& entry);
+  void submit_to_publisher(CustodyEntry& entry);
   void update_missing_push(CustodyEntry& entry);
   void track_missing_push(const TransferId& id);
   void track_lost_predecessor(const CustodyEntry& entry);
   void handle_failure_change(CustodyEntry& entry);
   void supply_failed_pushes(const CustodyEntry& source);
-  void release_transfer(const TransferId& id);
-  void release_if_deleted(const CustodyEntry& entry);
-  void read_stored_status(const TransferId& id, const std::function<void(const TransferStatus&)>& callback);
+  void request_release(const TransferId& id);
+  void handle_file_state(const StoredFileState& state);
+  void republish_lost_file(CustodyEntry& entry);
+  void release_push(TransferId id);
 
   const NodeContext& context_;
   PeerTable& peers_;
@@ -96,16 +98,12 @@ class PublicationDriver final : private PublisherClient {
   std::unique_ptr<Publisher> publisher_;
   CatalogIndexer indexer_;
   LogRecovery recovery_;
+  ReleaseGate release_gate_;
   std::set<std::pair<Sha256Digest, TransferId>> failed_pushes_;
   LedgerScan supply_scan_{context_.loop, ledger_,
                           std::bind_front(&PublicationDriver::supply_failed_pushes, this)};
-  LedgerScan ownership_scan_{context_.loop, ledger_,
-                             std::bind_front(&PublicationDriver::update_publisher, this)};
-  LedgerScan release_scan_{context_.loop, ledger_, [this](CustodyEntry& entry) {
-                             release_if_deleted(entry);
-                             if (entry.direction == Direction::kPush && has_outcome(entry.id))
-                               release_transfer(entry.id);
-                           }};
+  LedgerScan entry_scan_{context_.loop, ledger_,
+                         std::bind_front(&PublicationDriver::handle_entry_change, this)};
   LedgerScan loss_scan_{context_.loop, ledger_,
                         std::bind_front(&PublicationDriver::track_lost_predecessor, this)};
   LedgerScan status_scan_{context_.loop, ledger_,

@@ -12,12 +12,13 @@ constexpr Duration kCleanupDelay = 5s;
 constexpr Duration kRelistingDelay = 1min;
 constexpr ProblemKind kOrphanedSpill{"orphaned_spill"};
 
-bool is_payload_obsolete(const Catalog& catalog, const TransferId& id) {
-  const std::optional<TransferStatus> status = catalog.read_status(id);
-  return status && is_final(get_reported_state(*status));
-}
-
 }  // namespace
+
+bool SpillCleaner::is_payload_obsolete(const TransferId& id) const {
+  const std::optional<TransferStatus> push = catalog_.read_status(id);
+  return push && is_final(push->state) &&
+         allows_release(files_.read_file_states({&*push, 1}).front().condition);
+}
 
 SpillCleaner::ChunkSizes SpillCleaner::remove_final_chunks(
     const std::set<std::string>& skipped_gateways) const {
@@ -34,7 +35,7 @@ SpillCleaner::ChunkSizes SpillCleaner::remove_final_chunks(
       chunk_sizes[gateway_name][chunk->descriptor.id] += chunk->size_bytes;
     }
     for (const auto& [id, jobs] : removals) {
-      if (!is_payload_obsolete(catalog_, id)) continue;
+      if (!is_payload_obsolete(id)) continue;
       store_.run_jobs(jobs);
       chunk_sizes[gateway_name].erase(id);
     }
@@ -74,12 +75,14 @@ void SpillCleaner::report_orphaned_chunks(ChunkSizes chunk_sizes) {
   for (const std::string& subject : stale_subjects) context_.problems.clear_problem(kOrphanedSpill, subject);
 }
 
-SpillCleaner::SpillCleaner(const NodeContext& context, PeerTable& peers, const Catalog& catalog,
-                           ObjectStore& store, std::function<bool()> is_catalog_current)
+SpillCleaner::SpillCleaner(const NodeContext& context, PeerTable& peers, Catalog& catalog,
+                           const std::shared_ptr<ObjectStore>& store,
+                           std::function<bool()> is_catalog_current)
     : context_(context),
       peers_(peers),
       catalog_(catalog),
-      store_(store),
+      store_(*store),
+      files_(catalog, store),
       is_catalog_current_(std::move(is_catalog_current)),
       job_(context.loop, context.problems,
            {.subject = "spill cleanup", .action = "remove the chunks of final transfers below spill/"},

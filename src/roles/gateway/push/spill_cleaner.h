@@ -2,8 +2,7 @@
 // gateways, and those that this gateway wrote before it lost its disk. It reports those of unknown transfers.
 #pragma once
 
-#include "archive/object_store/object_store.h"
-#include "archive/status/catalog.h"
+#include "archive/files/published_files.h"
 #include "base/core/retried_job.h"
 #include "custody/messaging/peer_table.h"
 
@@ -11,8 +10,8 @@ namespace obt {
 
 class SpillCleaner {
  public:
-  SpillCleaner(const NodeContext& context, PeerTable& peers, const Catalog& catalog, ObjectStore& store,
-               std::function<bool()> is_catalog_current);
+  SpillCleaner(const NodeContext& context, PeerTable& peers, Catalog& catalog,
+               const std::shared_ptr<ObjectStore>& store, std::function<bool()> is_catalog_current);
 
   void handle_outcome(const TransferId& id);
   void schedule_cleanup();
@@ -22,7 +21,8 @@ class SpillCleaner {
   using ChunkSizes = std::map<std::string, std::map<TransferId, std::uint64_t>>;
 
   JobAttempt prepare_cleanup();
-  // Blocks. Returns the chunks that stay, because their transfers are not final.
+  bool is_payload_obsolete(const TransferId& id) const;  // Blocks.
+  // Blocks. Returns the chunks that stay, because the archive may need them.
   ChunkSizes remove_final_chunks(const std::set<std::string>& skipped_gateways) const;
   void report_orphaned_chunks(ChunkSizes chunk_sizes);
 
@@ -30,6 +30,7 @@ class SpillCleaner {
   const PeerTable& peers_;
   const Catalog& catalog_;
   ObjectStore& store_;
+  const PublishedFiles files_;
   const std::function<bool()> is_catalog_current_;
   std::set<TransferId> pending_ids_;  // They had chunks at the last listing.
   std::set<std::string> problem_subjects_;

@@ -1,0 +1,30 @@
+# One function reads a file's state from the store
+
+**Problem.** A gateway told holders to drop a push because its catalog said `visible`, published a copy again because the catalog said missing, and removed a path because the catalog knew no other push there.
+Each fix had added a condition under which the catalog might be stale, and five known issues remained. A satellite dropped the last copy of a file that the store had truncated to one byte.
+
+**Decision.** `PublishedFiles::read_file_states()` verifies this process's receipts, reads the push's log and the deletions to their ends, and reads the object's last byte. `ReleaseGate` calls it for releases
+and republications, `SpillCleaner` for spilled copies, and `create_deletion_record()` and `omit_needed_paths()` are those for removals. The catalog is then only an index of logs that have just been checked.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Custody replies are composed on the loop, and the read blocks. | Cache each push's state for long; never answer at once; delay the reply. | A query about a decided push waits up to 500 ms for a new read. A late result goes out as a final notice. A cache would be the old bug. |
+| What says "neither release nor resend" to a node of 0.4.0? | A new flag; omit the holding; a holding without an id. | A holding without an id. Holdings have a fixed layout, so a flag is impossible. The auditor counts holdings against its window, so by reading, omissions would stall its audits for 3 s at a time. |
+| With no answer, the satellite defers the notices of the stream's later files. | Accept that; claim the segments. | For an absent or damaged file the gateway claims every segment as evicted. That needs no repair and counts as no copy, so the satellite evicts nothing for it. A plain claim would count as a second copy. |
+| Should an absent file be published again at once? | Yes; only after `archive accept`. | Only then. A consumer that takes files would otherwise receive them twice. |
+| Does each publication cost a read? | | No. The gateway's own commit counts, and signals to ground nodes may repeat a result for 1 s. A query always reads again. |
+
+The deletions are read after the object, because a deletion is recorded before its removal. In the other order, a concurrent `rm` would look like a loss.
+
+**Cost.** For each batch of queried pushes: two receipts, the ends of two logs, and one request for each file. A deletion makes the same requests. This was not timed. A consumer that takes files must run `prune --vanished`,
+or satellites that were out of contact keep their copies. The simulator's `pruned_files` fault is such a consumer: 4 stored histories and 6 groups of random seeds stalled until its operator ran that remedy.
+
+**Also found.** A gateway that was not the owner dropped even a complete copy of a missing file. It now publishes it.
+
+**Limits.** A file that is lost between the read and the notice's arrival is lost like any visible file. An `rm` during the staging of a republication leaves an object that `verify` names. Damage that keeps a file's
+length is found only by `verify` and `prune`.
+
+**A lead that is no bug.** Predecessors were first seen visible 4 s after `abandon --predecessors` was acknowledged, with a starved store. The command is acknowledged once it is logged, and the publication log then decides
+between it and a batch that is already open. That is by reading; the run was not repeated. The manual now says so.
+
+**Tests.** `FileStateTest` crosses the store's faults with release, `rm`, an interrupted `rm` and `prune`. `test_file_states.py` crosses them with a running, paused and restarted gateway, and checks the satellite's copy and repairs.

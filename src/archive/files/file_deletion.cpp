@@ -1,0 +1,223 @@
+// A deletion of pushes reads their state from the store, appends a record to the deletion log, and then
+// removes the objects that the record names. Any gateway finishes a deletion that was interrupted.
+#include <spdlog/spdlog.h>
+
+#include "archive/files/published_files.h"
+#include "archive/files/restore_claims.h"
+#include "archive/status/status_text.h"
+#include "base/core/deferred_error.h"
+
+namespace obt {
+namespace {
+
+// Positions in the catalog: the number of deletion records that are applied, and that are known to be
+// finished.
+constexpr const char* kAppliedSource = "applied_deletions";
+constexpr const char* kFinishedSource = "finished_deletions";
+constexpr const char* kEpochSource = "deletion_epoch";
+
+// An object whose removal is denied does not keep the others.
+void remove_objects(ObjectStore& store, const std::vector<std::string>& keys) {
+  DeferredError error;
+  std::vector<BlockingJob> jobs;
+  jobs.reserve(keys.size());
+  for (const std::string& key : keys)
+    jobs.emplace_back([&] { error.run_step([&] { store.remove_object(key); }); });
+  store.run_jobs(jobs);
+  error.throw_if_set();
+  spdlog::info("event=files_deleted count={} first={}", keys.size(), keys.empty() ? "" : keys.front());
+}
+
+void finish_deletion(ObjectStore& store, const std::string& key, DeletionRecord record) {
+  try {
+    remove_objects(store, record.keys);
+  } catch (const Error& error) {
+    throw Error(error.get_code(), "{}; the deletion is recorded, and the removal will be retried",
+                error.what());
+  }
+  record.is_finished = true;
+  try {
+    store.replace_record(key, encode_record(record));
+  } catch (const Error& error) {  // An unfinished record only makes a gateway repeat the removals.
+    if (error.get_code() == ErrorCode::kUnavailable) throw;
+  }
+}
+
+}  // namespace
+
+bool is_pulled(const TransferStatus& file, const PulledFiles& pulled_files) {
+  return file.direction == Direction::kPush && !file.is_missing &&
+         pulled_files.contains(file.content->sha256);
+}
+
+PulledFiles PublishedFiles::list_pulled_files() const {
+  PulledFiles pulled_files;
+  catalog_.visit_pending_statuses([&](const TransferStatus& status) {
+    if (status.content && status.name.starts_with("objects/"))
+      pulled_files[status.content->sha256] = status.id;
+  });
+  for (const RestoreClaim& claim : collect_restore_claims(*store_, catalog_))
+    pulled_files.try_emplace(claim.sha256, claim.pull_id);
+  return pulled_files;
+}
+
+void PublishedFiles::require_unpulled_files(std::span<const TransferStatus> files) const {
+  const PulledFiles pulled_files = list_pulled_files();
+  for (const TransferStatus& file : files) {
+    if (is_pulled(file, pulled_files)) {
+      const TransferId& pull_id = pulled_files.at(file.content->sha256);
+      throw Error(ErrorCode::kAlreadyExists, "pull {} still reads {}: wait for it, or abandon it",
+                  to_string(pull_id), file.path);
+    }
+  }
+}
+
+void PublishedFiles::fence_deletions() const {
+  const DeletionRecord record{.is_finished = true};
+  for (bool is_appended = false; !is_appended;)
+    is_appended = deletions_->append_record(apply_new_deletions(), record).is_appended;
+}
+
+// A path that another undeleted push has keeps its object, unless that is proven to be only the deleted file.
+bool PublishedFiles::is_path_needed(const StoredFileState& state,
+                                    const std::set<TransferId>& deleted_ids) const {
+  return std::ranges::any_of(list_other_pushes_at_path(state.push), [&](const TransferStatus& other) {
+    return !deleted_ids.contains(other.id) && (state.condition != FileCondition::kPresent ||
+                                               other.content->sha256 == state.push.content->sha256);
+  });
+}
+
+DeletionRecord PublishedFiles::create_deletion_record(std::span<const TransferStatus> pushes,
+                                                      DeletionKind kind) const {
+  DeletionRecord record{.is_vanished = kind == DeletionKind::kVanished};
+  for (const TransferStatus& push : pushes) record.ids.push_back(push.id);
+  const std::set<TransferId> ids(record.ids.begin(), record.ids.end());
+  for (const StoredFileState& state : read_file_states(pushes)) {
+    if (!record.is_vanished && !state.push.is_missing && !is_path_needed(state, ids))
+      record.keys.push_back(format_file_key(state.push));
+  }
+  return record;
+}
+
+void PublishedFiles::delete_files(std::span<const TransferStatus> files, DeletionKind kind) const {
+  OBT_CHECK(!files.empty());
+  if (files.front().direction == Direction::kPull) return delete_inbox_files(files, kind);
+  DeletionRecord record = create_deletion_record(files, kind);
+  const std::uint64_t index = append_deletion_record(files, kind, record);
+  apply_new_deletions();
+  finish_deletion(*store_, deletions_->format_key(index), std::move(record));
+  // A gateway that has restored a missing file meanwhile may have read the log before this record.
+  for (const TransferStatus& file : files) {
+    if (file.is_missing && list_other_pushes_at_path(file).empty() && confirm_returned_file(*store_, file))
+      store_->remove_object(format_file_key(file));
+  }
+}
+
+void PublishedFiles::delete_inbox_files(std::span<const TransferStatus> files, DeletionKind kind) const {
+  std::vector<std::string> keys;
+  CatalogChange change;
+  for (const TransferStatus& file : files) {
+    change.deleted_ids.push_back(file.id);
+    if (kind == DeletionKind::kRemoval) keys.push_back(format_file_key(file));
+  }
+  remove_objects(*store_, keys);
+  try {
+    catalog_.apply_change(change);
+  } catch (const Error& error) {  // Listings of an inbox omit absent files also without this change.
+    spdlog::warn("event=deletion_not_recorded error={}", error.what());
+  }
+}
+
+std::uint64_t PublishedFiles::append_deletion_record(std::span<const TransferStatus> pushes,
+                                                     DeletionKind kind, DeletionRecord& record) const {
+  for (bool has_freed_space = false;;) {
+    try {
+      const LogPosition end = apply_new_deletions();
+      // Another gateway may have deleted the push for which a path was kept.
+      if (!record.is_vanished && record.keys.size() < record.ids.size())
+        record = create_deletion_record(pushes, kind);
+      require_unpulled_files(pushes);  // After `end` is read: see restore_claims.h.
+      // After a lost response, append_record() reads this very record.
+      const LogSegment<DeletionRecord> segment = deletions_->append_record(end, record);
+      if (!segment.records.empty() && !segment.is_restarted && segment.records.front().ids == record.ids &&
+          segment.records.front().keys == record.keys)
+        return end.next_index;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kStorageExhausted || std::exchange(has_freed_space, true)) throw;
+      // A full store accepts no restore either. After a crash here, the files count as vanished.
+      require_unpulled_files(pushes);
+      remove_objects(*store_, record.keys);
+    }
+  }
+}
+
+void PublishedFiles::delete_unpulled_files(std::vector<TransferStatus>& files, DeletionKind kind) const {
+  while (!files.empty()) {
+    try {
+      return delete_files(files, kind);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kAlreadyExists) throw;
+      const PulledFiles pulled_files = list_pulled_files();
+      if (std::erase_if(files, [&](const TransferStatus& file) { return is_pulled(file, pulled_files); }) ==
+          0)
+        throw;
+    }
+  }
+}
+
+LogPosition PublishedFiles::apply_new_deletions() const {
+  LogPosition position{.next_index = catalog_.read_position(kAppliedSource),
+                       .epoch = catalog_.read_position(kEpochSource)};
+  for (bool is_at_end = false; !is_at_end;) {
+    const LogSegment<DeletionRecord> segment = deletions_->read_records<DeletionRecord>(position);
+    is_at_end = segment.is_at_end;
+    if (std::exchange(position, segment.end) == segment.end) continue;
+    // A restore may have brought files back.
+    CatalogChange change{
+        .clears_deletions = segment.is_restarted,
+        .positions = {{kAppliedSource, position.next_index}, {kEpochSource, position.epoch}}};
+    if (segment.is_restarted) change.positions[kFinishedSource] = 0;
+    for (const DeletionRecord& record : segment.records) {
+      std::ranges::copy(record.ids, std::back_inserter(change.deleted_ids));
+      if (record.is_vanished || record.is_restated || record.keys.size() == record.ids.size())
+        std::ranges::copy(record.ids, std::back_inserter(change.removed_ids));
+      for (const TransferId& id : record.ids) {
+        change.returned_ids.erase(id);
+        change.restated_ids.erase(id);
+        if (record.is_restated) change.restated_ids.insert(id);
+      }
+      change.returned_ids.insert(record.returned_ids.begin(), record.returned_ids.end());
+    }
+    catalog_.apply_change(change);
+  }
+  return position;
+}
+
+// After a restore, another push may have got a path of an unfinished deletion.
+DeletionRecord PublishedFiles::omit_needed_paths(DeletionRecord record) const {
+  std::vector<TransferStatus> pushes;
+  for (const TransferId& id : record.ids) {
+    if (const auto push = catalog_.read_status(id); push && !push->path.empty()) pushes.push_back(*push);
+  }
+  for (const StoredFileState& state : read_file_states(pushes)) {
+    if (is_path_needed(state, /*deleted_ids=*/{})) std::erase(record.keys, format_file_key(state.push));
+  }
+  return record;
+}
+
+void PublishedFiles::finish_deletions() const {
+  const std::uint64_t record_count = apply_new_deletions().next_index;
+  DeferredError error;
+  for (std::uint64_t index = catalog_.read_position(kFinishedSource); index < record_count; ++index) {
+    const std::string key = deletions_->format_key(index);
+    if (const std::optional<Bytes> bytes = deletions_->read_record(index)) {
+      const auto record = decode_record<DeletionRecord>(key, *bytes);
+      if (!record.is_finished)
+        error.run_step([&] { finish_deletion(*store_, key, omit_needed_paths(record)); });
+    }
+    if (!error.is_set()) catalog_.apply_change({.positions = {{kFinishedSource, index + 1}}});
+  }
+  error.throw_if_set();
+}
+
+}  // namespace obt

@@ -1,0 +1,69 @@
+// Gives the fleet's nodes permission to drop a copy of a decided push, or to publish it again. Each
+// permission rests on PublishedFiles::read_file_states(), or on this process's own commit.
+#pragma once
+
+#include "archive/files/published_files.h"
+#include "archive/recovery/archive_monitor.h"
+#include "archive/status/status_publisher.h"
+#include "base/core/retried_job.h"
+
+namespace obt {
+
+class ReleaseGate {
+ public:
+  using StateHandler = std::function<void(const StoredFileState&)>;
+
+  // handle_state gets the result of each read, for this gateway's own copy.
+  ReleaseGate(const NodeContext& context, Ledger& ledger, Catalog& catalog, StatusPublisher& statuses,
+              const ArchiveMonitor& monitor, std::shared_ptr<ObjectStore> store, StateHandler handle_state);
+
+  // False from a rollback until the catalog says which files the store has lost.
+  bool has_valid_outcomes() const;
+  // Returns false if the commit does not count as a read.
+  bool record_own_commit(const TransferId& id);
+  // The push has a final status. The read is repeated until it succeeds, and then while the push is watched.
+  void request_read(const TransferId& id);
+  // Whether the last read has forbidden the release of a copy.
+  bool is_watched(const TransferId& id) const { return watched_pushes_.contains(id); }
+
+  // Reads the decided pushes that another node asks about. Calls back after that, or after a short timeout.
+  void prepare_reply(const std::vector<TransferId>& ids, std::function<void()> callback);
+  // What to tell `holder` about a transfer for which the ledger has no entry.
+  Holding describe_holding(NodeId holder, const TransferId& id);
+
+ private:
+  struct PendingReply {
+    std::vector<TransferId> ids;
+    std::function<void()> callback;
+  };
+
+  bool is_decided_push(const TransferId& id) const;
+  bool can_read_store() const { return has_valid_outcomes() && monitor_.has_current_store(); }
+  JobAttempt prepare_read();
+  void apply_state(const StoredFileState& state);
+  void update_watch(const StoredFileState& state);
+  void record_condition(const TransferId& id, FileCondition condition);
+  void send_replies(bool includes_unread);
+  void reread_watched_pushes();
+
+  const NodeContext& context_;
+  Ledger& ledger_;
+  Catalog& catalog_;
+  StatusPublisher& statuses_;
+  const ArchiveMonitor& monitor_;
+  const PublishedFiles files_;
+  const StateHandler handle_state_;
+  std::set<TransferId> requested_ids_;
+  std::map<std::uint64_t, PendingReply> pending_replies_;
+  std::uint64_t reply_count_ = 0;
+  // Only for the signals that are being composed, so each has an expiry time.
+  std::map<TransferId, std::pair<FileCondition, MonotonicTime>> recent_conditions_;
+  MonotonicTime next_cleanup_time_;
+  std::map<TransferId, std::set<NodeId>> waiting_holders_;  // They get a final notice once a read allows it.
+  std::set<TransferId> watched_pushes_;
+  TransferId last_reread_id_;
+  RetriedJob read_job_;
+  Timer watch_timer_{context_.loop, [this] { reread_watched_pushes(); }};
+};
+
+}  // namespace obt

@@ -1,0 +1,118 @@
+"""A satellite keeps its copy of a published push until a gateway has found the file in the store."""
+
+import os
+import re
+import signal
+
+import pytest
+from archive_cluster import archive_cluster as cluster  # noqa: F401
+from archive_cluster import copy_path, remove_path
+from command_support import open_connection, send_request
+from lab_support import wait_until
+from test_store_restore import publish_without_telling_the_node
+
+# ruff: noqa: F811
+
+KEY = "objects/sat-01/s/00000001/bbbb"
+on_directory_store = pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+
+
+def count_repair_bytes(cluster):
+    metrics = send_request(open_connection(cluster, "sat-01"), "GET", "/metrics")[1].decode()
+    return float(re.search(r"^obt_repair_bytes_total (\S+)", metrics, re.MULTILINE)[1])
+
+
+def is_released(cluster, transfer):
+    return cluster.get_status(transfer, "sat-01")["state"] == "visible"
+
+
+def wait_for_blocked_release(cluster):
+    wait_until(lambda: "release_blocked" in cluster.list_problem_kinds())
+
+
+def inject_fault(cluster, fault):
+    if fault == "removed":
+        remove_path((cluster.store / KEY).parent)
+    elif fault == "truncated":
+        os.truncate(cluster.store / KEY, 1)
+    elif fault == "path_reused":  # The restored log lacks the push, and other bytes have its path and length.
+        for path in sorted(cluster.store.glob("records/sat-01/*"))[-2:]:
+            path.unlink()
+        (cluster.store / KEY).write_text("cccc")
+    else:
+        cluster.store.rename(cluster.directory / "unmounted")
+        cluster.store.mkdir()
+
+
+@on_directory_store
+@pytest.mark.parametrize("gateway", ["running", "paused", "restarted"])
+@pytest.mark.parametrize("fault", ["removed", "truncated", "path_reused", "unmounted"])
+def test_satellite_neither_releases_nor_resends_until_the_store_is_repaired(cluster, fault, gateway):
+    transfer = publish_without_telling_the_node(cluster, "bbbb")
+    copy_path(cluster.store, cluster.directory / "intact")
+    if gateway == "paused":
+        cluster.processes["archive-1"].send_signal(signal.SIGSTOP)
+    elif gateway == "restarted":
+        cluster.kill_nodes("archive-1")
+    inject_fault(cluster, fault)
+    cluster.start_nodes("sat-01")
+    if gateway == "paused":
+        cluster.processes["archive-1"].send_signal(signal.SIGCONT)
+    elif gateway == "restarted":
+        cluster.start_nodes("archive-1")
+    # Its custody signal shows that the satellite has reached the gateway.
+    successor = cluster.submit_file("c")
+    wait_until(lambda: cluster.get_status(successor).get("custody_bytes") == 1)
+    if fault in ("removed", "truncated"):
+        wait_for_blocked_release(cluster)
+        cluster.wait_for_file(successor)
+    else:
+        wait_until(lambda: {"store_rolled_back", "store_empty"} & cluster.list_problem_kinds())
+    assert not is_released(cluster, transfer)
+
+    if fault == "unmounted":
+        remove_path(cluster.store)
+        (cluster.directory / "unmounted").rename(cluster.store)
+    else:
+        copy_path(cluster.directory / "intact" / KEY, cluster.store / KEY)
+        for path in cluster.directory.glob("intact/records/sat-01/*"):
+            if not (cluster.store / "records/sat-01" / path.name).exists():
+                copy_path(path, cluster.store / "records/sat-01" / path.name)
+    wait_until(lambda: is_released(cluster, transfer))
+    wait_until(lambda: "release_blocked" not in cluster.list_problem_kinds())
+    assert count_repair_bytes(cluster) == 0
+
+
+@pytest.mark.parametrize("remedy", ["rm", "prune", "accept"])
+def test_each_remedy_ends_a_blocked_release(cluster, remedy):
+    transfer = publish_without_telling_the_node(cluster, "bbbb")
+    inject_fault(cluster, "removed")
+    cluster.start_nodes("sat-01")
+    wait_for_blocked_release(cluster)
+    commands = {
+        "rm": ["rm", transfer["id"]],
+        "prune": ["prune", "--vanished"],
+        "accept": ["archive", "accept"],
+    }
+    assert " ".join(commands[remedy]) in str(cluster.run_json("archive-1", "status")["problems"])
+    cluster.run_command("archive-1", *commands[remedy])
+    wait_until(lambda: is_released(cluster, transfer))
+    wait_until(lambda: "release_blocked" not in cluster.list_problem_kinds())
+    if remedy == "accept":
+        assert cluster.run_command("archive-1", "get", transfer["id"], "-").stdout == "bbbb"
+    else:
+        assert not (cluster.store / KEY).exists() and count_repair_bytes(cluster) == 0
+
+
+@on_directory_store
+@pytest.mark.parametrize("gateway", ["running", "restarted", "wiped"])
+def test_deleted_push_is_released_and_not_published_again(cluster, gateway):
+    transfer = publish_without_telling_the_node(cluster, "bbbb")
+    cluster.run_command("archive-1", "rm", transfer["id"])
+    if gateway != "running":
+        (cluster.wipe_node if gateway == "wiped" else cluster.kill_nodes)("archive-1")
+        cluster.start_nodes("archive-1")
+    cluster.start_nodes("sat-01")
+    wait_until(lambda: is_released(cluster, transfer))
+    cluster.publish_file("c")
+    assert not (cluster.store / KEY).exists()
