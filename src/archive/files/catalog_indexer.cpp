@@ -78,11 +78,8 @@ void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_nam
         const std::optional<PublicationOutcome> outcome = to_outcome(decision, node_name, store);
         if (!outcome) continue;
         const bool is_amendment = outcome->is_missing || outcome->state == TransferState::kRecovered;
-        // A loss that is in memory too must end through amend_status(), which changes both.
-        const bool ends_loss =
-            !catalog.find_status(outcome->manifest.id).value_or(TransferStatus()).is_missing;
         change.rows.push_back(
-            {.status = describe_outcome(*outcome), .is_amendment = is_amendment, .ends_loss = ends_loss});
+            {.status = describe_outcome(*outcome), .is_amendment = is_amendment, .ends_loss = true});
         visitor(change.rows.back().status);
       }
     }

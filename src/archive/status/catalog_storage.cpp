@@ -173,7 +173,12 @@ void Catalog::apply_change(const CatalogChange& change) {
     check_rebuild_count(rebuild_count);
     write_records(database);  // They have idempotency keys, which the archive's records lack.
     const std::scoped_lock write_lock(write_mutex_);
-    database.apply_change(change);
+    // A loss that is in memory too must end through amend_status(), which changes both. One that the memory
+    // learns after this check is written after this change.
+    CatalogChange checked_change = change;
+    for (CatalogRow& row : checked_change.rows)
+      row.ends_loss = row.ends_loss && !find_status(row.status.id).value_or(TransferStatus()).is_missing;
+    database.apply_change(checked_change);
     deletion_count_ += change.deleted_ids.size();
     CatalogCounts counts = database.read_counts();
     const auto lock = acquire_lock();

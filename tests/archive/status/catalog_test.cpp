@@ -233,6 +233,17 @@ TEST_F(CatalogTest, StoredOutcomesLeaveAPageOfPendingPushesComplete) {
   EXPECT_EQ(page.statuses[0].id, (TransferId{1, 0}));
 }
 
+// The indexer has read the publication before the loop has learned of the loss.
+TEST_F(CatalogTest, IndexedPublicationDoesNotHideALossThatIsInMemory) {
+  TransferStatus file = make_status(1, TransferState::kVisible);
+  const CatalogChange indexed_change{.rows = {{.status = file, .ends_loss = true}}};
+  file.is_missing = true;
+  catalog->set_status(file);
+  process->scheduler.run_for(2s);
+  catalog->apply_change(indexed_change);
+  EXPECT_EQ(catalog->get_missing_count(), 1u);
+}
+
 // The loop does not run, so the journal's commit of the outcome is late.
 TEST_F(CatalogTest, UncommittedOutcomeDoesNotRevertAStoredOne) {
   catalog->set_status(make_status(1, TransferState::kActive));
