@@ -41,3 +41,18 @@ In orbit the node cannot read the store, so a key returns its first transfer, an
 A new key takes up to 16 lookups in the catalog instead of about 4, and 8 if it is short and its node was never renamed. A repeated restore now needs a readable store, as a repeated shard always did.
 A satellite of 0.4.0 waits 3 s for each repeated pull in a contact, and then returns the first transfer with `awaits_shard_check`. It repeats the question twice a second in contacts until its upgrade,
 and no longer gets a replaced shard that way.
+
+## A catalog that was rebuilt
+
+A model that tested the change found that "from the log" meant "from the catalog, which has applied the log". The log's position is in the journal, so a deleted or damaged
+`catalog.sqlite` came back with only the journal's newest 100,000 statuses, and an older key delivered its shard again.
+
+| Option | Verdict |
+|---|---|
+| Reset the follower to index 0 | It would apply old tickets to a live ledger, and could offer finished pulls again. |
+| One record in the store for each key | A second write for each request, which the log's append does not cover, and a migration. |
+| Read the log into the catalog before a node's first key is resolved | Chosen. A position in the database marks that, so it is lost together with the rows. While the journal still has every status, the mark needs no read. |
+
+**Cost.** A gateway with more than 100,000 statuses reads a node's log once, after a rebuild or the upgrade, and holds its keyed pulls in memory meanwhile. If that takes more than 5 s, the waiting requests are rejected.
+**Limits.** Old pulls without a key stay unlisted. An older copy of the database keeps its mark, so delete the file instead of restoring it.
+**Test.** `KeyOfAnOldPullSurvivesTheLossOfTheCatalog`.

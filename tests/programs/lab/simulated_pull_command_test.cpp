@@ -71,6 +71,38 @@ TEST_P(SimulatedPullCommandTest, KeyMatchesAPullThatIsNoLongerAmongTheRecentStat
   expect_all_visible();
 }
 
+TEST_P(SimulatedPullCommandTest, KeyOfAnOldPullSurvivesTheLossOfTheCatalog) {
+  simulation_case.recent_status_count = 2;
+  for (int index = 0; index < 10; ++index) add_pull(2s, 1000, kArchive);
+  add_pass(kStation, 3s, 8s);
+  add_pass(kStation, 30s, 35s);
+  scenario.events = {{12s, kKill, kArchive, 4s}};
+  options.inspect_nodes = [run_actions = options.inspect_nodes](const SimulationContext& context,
+                                                                SimulatedNodes& nodes) {
+    if (context.get_time() == 14s)
+      nodes.at(kArchive).restore_snapshot({.files = nodes.at(kArchive).take_snapshot().files});
+    run_actions(context, nodes);
+  };
+  std::vector<TransferStatus> original_statuses;
+  actions.emplace_back(11s, kArchive, [&](Engine& engine) {
+    for (std::size_t index = 0; index < 10; ++index) original_statuses.push_back(get_status(engine, index));
+  });
+  std::size_t reply_count = 0;
+  actions.emplace_back(20s, kArchive, [&](Engine& engine) {
+    for (const TransferStatus& original : original_statuses) {
+      engine.submit_pull(
+          kSatellite, {.stream = "shards", .name = original.name, .idempotency_key = original.name},
+          [&](const TransferStatus& status) {
+            ++reply_count;
+            EXPECT_EQ(status, original);
+          },
+          [](const Error& error) { ADD_FAILURE() << error.what(); });
+    }
+  });
+  expect_all_visible();
+  EXPECT_EQ(reply_count, 10);
+}
+
 TEST_P(SimulatedPullCommandTest, GroundRequestFollowsAListedPullWithoutATicket) {
   scenario.nodes.push_back({"archive-2", Role::kArchive});
   add_history_wait();

@@ -35,7 +35,8 @@ void GroundRequests::add_request(Manifest manifest, const Submission& submission
 
 // The catalog has the keys of all applied tickets, but only the recent ones in memory. A resolution therefore
 // reads the database once, and then holds until the log gets one of the keys that it has found unused.
-void GroundRequests::resolve_keys(std::size_t limit, const GroundDestination& destination) {
+void GroundRequests::resolve_keys(std::size_t limit, const GroundDestination& destination,
+                                  const BlockingJob& recover_keys) {
   discard_stale_resolutions();
   if (is_resolving_) return;
   logged_keys_.clear();
@@ -49,9 +50,14 @@ void GroundRequests::resolve_keys(std::size_t limit, const GroundDestination& de
   const auto resolutions = std::make_shared<std::map<TransferId, KeyResolution>>();
   loop_.submit_work(
       WorkLane::kRequest,
-      [this, resolutions, destination, submissions = std::move(submissions)] {
-        for (const auto& [id, submission] : submissions)
-          (*resolutions)[id] = resolve_idempotency_key(catalog_, submission, destination);
+      [this, resolutions, destination, recover_keys, submissions = std::move(submissions)] {
+        // Any of these reads can find the database damaged, and replace it.
+        for (std::optional<std::uint64_t> count; count != catalog_.get_rebuild_count();) {
+          count = catalog_.get_rebuild_count();
+          recover_keys();
+          for (const auto& [id, submission] : submissions)
+            (*resolutions)[id] = resolve_idempotency_key(catalog_, submission, destination);
+        }
       },
       [this, resolutions](const std::optional<Error>& error) {
         is_resolving_ = false;

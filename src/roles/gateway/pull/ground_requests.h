@@ -27,8 +27,9 @@ class GroundRequests {
                    ErrorCallback error_callback);
   void begin_operation() { ++operation_count_; }
   void record_log_end() { last_complete_operation_ = operation_count_; }
-  // Call it before each proposal. It looks the keys of the oldest requests up, on a worker thread.
-  void resolve_keys(std::size_t limit, const GroundDestination& destination);
+  // Call it before each proposal. It looks the keys of the oldest requests up, on a worker thread, after
+  // recover_keys() has completed the catalog.
+  void resolve_keys(std::size_t limit, const GroundDestination& destination, const BlockingJob& recover_keys);
   // The oldest requests, without numbers. It answers those that repeat a pull, and holds back those that
   // would overtake one.
   std::vector<IssuedTicket> propose_tickets(std::size_t limit, const PullFinder& find_unticketed_pull);

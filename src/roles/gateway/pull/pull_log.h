@@ -39,6 +39,11 @@ struct PullOutcome {
 // The sequence number of a visible pull on its node's current disk. nullopt: that disk lacks the pull.
 using InboxSequence = std::optional<std::uint64_t>;
 
+inline Reason explain_lost_pull(std::string_view node_name) {
+  return {ReasonCode::kLostWithDisk,
+          fmt::format("it was lost with the disk of {}; pull it again if it is still needed", node_name)};
+}
+
 struct PullRecord {
   std::vector<IssuedTicket> tickets;
   std::map<std::string, TransferId> last_requests;  // By stream.

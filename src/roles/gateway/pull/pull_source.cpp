@@ -373,9 +373,7 @@ void PullSource::handle_presence_change(const TransferId& id, InboxSequence sequ
     status->sequence = sequence.value_or(status->sequence);
     if (sequence) return amend_final_status(*std::move(status));
     status->path.clear();
-    status->reason = {ReasonCode::kLostWithDisk,
-                      fmt::format("it was lost with the disk of {}; pull it again if it is still needed",
-                                  context_.get_name(status->orbital_node))};
+    status->reason = explain_lost_pull(context_.get_name(status->orbital_node));
     catalog_.amend_status(std::move(*status));
   });
 }

@@ -4,6 +4,7 @@
 
 #include "archive/shards/shard_recompression.h"
 #include "base/config/removed_node.h"
+#include "roles/gateway/pull/key_recovery.h"
 #include "roles/gateway/pull/lookup_markers.h"
 
 namespace obt {
@@ -31,9 +32,9 @@ PullOutcome create_outcome(Manifest request, TransferState state, std::uint64_t 
 
 }  // namespace
 
-TicketIssuer::TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher& statuses,
-                           const Catalog& catalog, const SourceTracker& sources, ShardServer& shards,
-                           TicketListener& listener, PullLogLocator& locator, NodeId orbital_node)
+TicketIssuer::TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher& statuses, Catalog& catalog,
+                           const SourceTracker& sources, ShardServer& shards, TicketListener& listener,
+                           PullLogLocator& locator, NodeId orbital_node)
     : context_(context),
       ledger_(ledger),
       catalog_(catalog),
@@ -161,7 +162,10 @@ std::uint64_t TicketIssuer::get_original_number(const TransferId& id) const {
 std::optional<PullRecord> TicketIssuer::propose_record() {
   ground_requests_.begin_operation();
   ground_requests_.resolve_keys(
-      kBatchSize, {orbital_node_, {node_config_.name, Path(follower_.get_log().get_key()).filename()}});
+      kBatchSize, {orbital_node_, {node_config_.name, Path(follower_.get_log().get_key()).filename()}},
+      [this, key = follower_.get_log().get_key(), end = follower_.get_position()] {
+        recover_keyed_pulls(catalog_, RecordLog(shards_.get_object_store(), key), end, node_config_);
+      });
   current_read_callbacks_.merge(std::exchange(next_read_callbacks_, {}));
   PullRecord record;
   propose_refusals(record);

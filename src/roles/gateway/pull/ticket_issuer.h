@@ -33,7 +33,7 @@ class TicketListener {
 
 class TicketIssuer final : private LogClient<PullRecord> {
  public:
-  TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher& statuses, const Catalog& catalog,
+  TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher& statuses, Catalog& catalog,
                const SourceTracker& sources, ShardServer& shards, TicketListener& listener,
                PullLogLocator& locator, NodeId orbital_node);
 
@@ -95,7 +95,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
 
   NodeContext& context_;
   Ledger& ledger_;
-  const Catalog& catalog_;
+  Catalog& catalog_;
   const SourceTracker& sources_;
   ShardServer& shards_;
   TicketListener& listener_;
