@@ -13,6 +13,9 @@ Letting the gateway keep the larger figures was considered. It would have had to
 The first version sent one more summary a second after each report. That alone made `ArchiveOutageCausesNoResendAroundAnUnconfiguredThinBackhaul` resend 3.4 MB, which shows how close to its threshold the bypass of slow stations runs there.
 The extra summary had no purpose, and is gone.
 
+A second test by a model found the gateway's ETA 11 s earlier than the satellite's. The gateway moved only the capacity between the time at which it gave the station up and the old ETA.
+If that ETA had passed by then, it moved nothing, and a lost deadline stayed `on_track`. It now counts from the satellite's last report (`GatewaysEtaMovesAllThatADeadStationHasMissed`).
+
 **Cost.** One commit a second on a station with an open pass, where data causes many more.
 
 **Limit.** A satellite counts on a dead station's later passes. Only a gateway knows better.

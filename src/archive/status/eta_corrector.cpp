@@ -40,10 +40,13 @@ void EtaCorrector::correct_status(TransferStatus& status, const NodeSummary* sum
   if (unreachable_stations_.empty() || !status.eta || !status.content ||
       status.custody_bytes >= status.content->payload_bytes)
     return;
-  const WallTime now = context_.get_wall_time();
+  // An ETA from the orbital node counts on all passes since its last report.
+  WallTime estimate_time = context_.get_wall_time();
+  if (summary != nullptr && status.remote_update_time)
+    estimate_time = std::min(estimate_time, summary->update_time);
   const auto rate = status.direction == Direction::kPush ? &Contact::downlink : &Contact::uplink;
   std::vector<Pass> passes =
-      list_upcoming_passes(*context_.plan, status.orbital_node, now, kCorrectionPassCount);
+      list_upcoming_passes(*context_.plan, status.orbital_node, estimate_time, kCorrectionPassCount);
   if (summary != nullptr) {
     const std::vector<NodeId>& omitted_stations = status.direction == Direction::kPush
                                                       ? summary->omitted_push_stations
@@ -54,7 +57,7 @@ void EtaCorrector::correct_status(TransferStatus& status, const NodeSummary* sum
   double lost_bytes = 0;
   for (const Pass& pass : passes) {
     if (unreachable_stations_.contains(pass.station))
-      lost_bytes += compute_pass_bytes(clip_pass(pass, now, *status.eta), rate);
+      lost_bytes += compute_pass_bytes(clip_pass(pass, estimate_time, *status.eta), rate);
   }
   if (lost_bytes == 0) return;
   const WallTime reported_eta = *std::exchange(status.eta, std::nullopt);

@@ -480,6 +480,21 @@ TEST_P(SimulatedStatusTest, EtaDoesNotCountOnTheRestOfAPassWhoseStationHasDied) 
   run_and_list_causes();
 }
 
+// The gateway finds the station unreachable only after the ETA that the satellite has last reported.
+TEST_P(SimulatedStatusTest, GatewaysEtaMovesAllThatADeadStationHasMissed) {
+  add_pass(kStation, 10s, 100s);
+  add_pass(kOtherStation, 120s, 160s);
+  add_push(14 * kBytesPerSecond);
+  scenario.transfers.back().deadline = 90s;
+  scenario.events = {{17s, EventAction::kKill, kStation}};
+  checks[35s] = [this] {
+    const TransferStatus status = get_first_status(kArchive);
+    EXPECT_EQ(status.deadline_status, DeadlineStatus::kInfeasible);
+    EXPECT_NEAR(to_seconds(status.eta.value() - get_first_status(kSatellite).eta.value()), 0, 3);
+  };
+  run_and_list_causes();
+}
+
 TEST_P(SimulatedStatusTest, RestartOfAStationDoesNotReduceTheFiguresOfItsPass) {
   add_passes(3);
   add_push(12 * kBytesPerSecond);
