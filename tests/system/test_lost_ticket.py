@@ -114,8 +114,9 @@ def test_request_at_a_silent_station_is_refused_after_its_successors(
 
 
 @requires_old_release
-def test_request_of_an_old_release_is_refused_after_its_successor(mixed_fleet):
-    check_request_at_a_silent_station(mixed_fleet, ["sat-01"], should_restart_gateway=True)
+@pytest.mark.parametrize("should_restart_gateway", [False, True])
+def test_request_of_an_old_release_is_refused_after_its_successor(mixed_fleet, should_restart_gateway):
+    check_request_at_a_silent_station(mixed_fleet, ["sat-01"], should_restart_gateway)
 
 
 def lose_ticket_that_the_node_has_used(fleet):

@@ -164,14 +164,23 @@ TEST_F(UnreadableFileTest, ScrubbingOfIntactFilesStartsNoCompaction) {
   EXPECT_TRUE(disk.get_status(kSnapshotPath));
 }
 
-TEST_F(UnreadableFileTest, StartReportsACommitThatWasLostBeforeAnyCompaction) {
+// The parameter is the index of the log's unreadable commit, of two.
+class UnreadableCommitTest : public UnreadableFileTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Commits, UnreadableCommitTest, testing::Values(0, 1));
+
+TEST_P(UnreadableCommitTest, StartReportsACommitThatWasLostBeforeAnyCompaction) {
   const Path path = "/data/journal/000000000004.log";
   {
     StoreProcess process(disk);
     run_compaction(process);
-    process.store->put_record(RecordTable::kStream, to_bytes("first"), {});
-    process.wait_for_commit();
-    disk.set_unreadable_ranges(path, Range{0, disk.get_status(path)->size_bytes - kDiskBlockBytes});
+    std::vector<std::uint64_t> offsets{0};
+    for (const char* key : {"first", "second"}) {
+      process.store->put_record(RecordTable::kStream, to_bytes(key), {});
+      process.wait_for_commit();
+      offsets.push_back(disk.get_status(path)->size_bytes - kDiskBlockBytes);  // Without the seal.
+    }
+    disk.set_unreadable_ranges(path, Range{offsets[GetParam()], offsets[GetParam() + 1]});
   }
   {
     StoreProcess process(disk);
