@@ -43,3 +43,15 @@ All but the last were weighed on paper.
 
 A pull that is accepted between a wipe and a restart, with no contact in between, was delivered and is now refused, if only the lost disk knew its stream's last request.
 The proof is the node's, so a satellite of 0.4.0 still confirms every request. The simulator's checker no longer excuses any misorder of pulls by a returning disk.
+
+## The refusal outlasted the first contact
+
+A model that tested the change wiped a satellite, gave it a contact, pulled into an old stream between contacts, and restarted it. The pull was refused. The new disk learned
+a stream's last request only from an offer or a confirmation, so each stream kept that risk until its first pull, however much later. A replacement had it too.
+
+The `InboxCheck` that follows each boot already goes through all lost pulls, so it now carries the last requests of their streams. Sending those of all streams after each
+boot would cost uplink in proportion to the streams, with no loss at all.
+
+**Limit.** A stream in which no pull ever became visible is not in any check.
+
+**Test.** `RestartRefusesNoPullOnceTheNewDiskHasHadAContact`. Before the fix, the same history failed on real processes.

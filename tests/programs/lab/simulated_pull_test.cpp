@@ -110,6 +110,19 @@ TEST_P(SimulatedPullTest, WipeAndRestartRefuseOnlyThePullBetweenThem) {
   }
 }
 
+// The new disk's first contact has no pull of either stream.
+TEST_P(SimulatedPullTest, RestartRefusesNoPullOnceTheNewDiskHasHadAContact) {
+  for (const Duration time : {0s, 27s}) {
+    for (const char* stream : {"a", "b"})
+      scenario.transfers.push_back({time, kSatellite, Direction::kPull, stream, 1000});
+  }
+  add_pass(kStation, 1s, 4s);
+  add_pass(kStation, 10s, 20s);
+  add_pass(kStation, 32s, 36s);
+  scenario.events = {{6s, kWipe, kSatellite, 1s}, {29s, kKill, kSatellite, 1s}};
+  for (const RowOutcome& row : run_fleet().rows) EXPECT_EQ(row.state, RowState::kVisible) << row.reason;
+}
+
 // The second disk is mounted for one pass, in which its pull gets the first ticket.
 TEST_P(SimulatedPullTest, PullOfAReturnedDiskIsRefusedAfterALaterOne) {
   add_pull(0s);

@@ -105,9 +105,10 @@ struct InboxCheck {
   static constexpr MessageType kType = MessageType::kInboxCheck;
   std::vector<TransferId> ids;
   std::vector<TransferId> unknown_ids;
-  std::vector<std::uint64_t> sequences;  // One for each of `ids`. Empty from release 0.3.0.
+  std::vector<std::uint64_t> sequences;             // One for each of `ids`. Empty from release 0.3.0.
+  std::map<std::string, TransferId> last_requests;  // From the gateway: those of the streams of `ids`.
 
-  OBT_FIELDS(ids, unknown_ids, sequences)
+  OBT_FIELDS(ids, unknown_ids, sequences, last_requests)
 };
 
 // Between gateways: the sender has appended to the node's pull log.

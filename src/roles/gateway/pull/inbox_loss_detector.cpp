@@ -17,6 +17,7 @@ void InboxLossDetector::OutcomeBatch::add_status(const TransferStatus& status) {
   if (status.state != TransferState::kVisible) return;
   visible_ids.push_back(status.id);
   sequences.push_back(status.sequence);
+  streams.insert(status.stream);
   if (status.reason.code == ReasonCode::kLostWithDisk) lost_ids.insert(status.id);
 }
 
@@ -46,7 +47,12 @@ void InboxLossDetector::set_checked_index(std::uint64_t index) {
 void InboxLossDetector::continue_search() {
   if (is_reading_) return;
   if (queried_batch_.visible_ids.empty()) return read_earlier_outcomes();
-  router_.send_message(orbital_node_, InboxCheck{queried_batch_.visible_ids});
+  InboxCheck check{queried_batch_.visible_ids};
+  for (const std::string& stream : queried_batch_.streams) {
+    if (const std::optional<TransferId> id = book_.find_last_request(stream))
+      check.last_requests[stream] = *id;
+  }
+  router_.send_message(orbital_node_, check);
 }
 
 std::map<TransferId, InboxSequence> InboxLossDetector::handle_answer(const InboxCheck& answer) {

@@ -13,6 +13,7 @@
 
 #include "archive/status/catalog.h"
 #include "custody/messaging/message_router.h"
+#include "custody/order/ticket_book.h"
 #include "custody/store/node_records.h"
 #include "roles/common/pull/messages.h"
 #include "roles/gateway/pull/pull_log.h"
@@ -23,11 +24,13 @@ namespace obt {
 class InboxLossDetector {
  public:
   InboxLossDetector(EventLoop& loop, MessageRouter& router, const Catalog& catalog, const RecordLog& log,
-                    CustodyStore& local_store, const PullLogLocator& locator, const NodeConfig& orbital_node)
+                    const TicketBook& book, CustodyStore& local_store, const PullLogLocator& locator,
+                    const NodeConfig& orbital_node)
       : loop_(loop),
         router_(router),
         catalog_(catalog),
         log_(log),
+        book_(book),
         local_store_(local_store),
         locator_(locator),
         orbital_node_(orbital_node.id),
@@ -61,6 +64,7 @@ class InboxLossDetector {
     std::vector<TransferId> visible_ids;
     std::vector<std::uint64_t> sequences;  // One for each of visible_ids.
     std::set<TransferId> lost_ids;         // Those of visible_ids that are listed as lost.
+    std::set<std::string> streams;         // Of visible_ids.
     bool is_from_log = false;
     std::uint64_t last_record_index = 0;  // Of the newest outcome in visible_ids, if is_from_log.
 
@@ -80,6 +84,7 @@ class InboxLossDetector {
   MessageRouter& router_;
   const Catalog& catalog_;
   const RecordLog& log_;
+  const TicketBook& book_;
   CustodyStore& local_store_;
   const PullLogLocator& locator_;
   NodeId orbital_node_;

@@ -17,7 +17,8 @@ PullSource::NodePulls::NodePulls(PullSource& source, NodeId orbital_node)
     : issuer(source.context_, source.ledger_, source.statuses_, source.catalog_, source.sources_,
              source.shards_, source, source.locator_, orbital_node),
       loss_detector(source.context_.loop, source.router_, source.catalog_, issuer.get_follower().get_log(),
-                    source.context_.store, source.locator_, source.context_.cluster.get_node(orbital_node)) {}
+                    issuer.get_book(), source.context_.store, source.locator_,
+                    source.context_.cluster.get_node(orbital_node)) {}
 
 PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                        ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog,

@@ -394,14 +394,17 @@ StalledPullList Inbox::select_stalled_pulls() {
   return list;
 }
 
+void Inbox::record_last_request(const std::string& stream, const TransferId& id) {
+  if (find_open_pull(id, stream) == nullptr && !has_outcome(id)) tickets_.set_foreign_request(stream, id);
+}
+
 // A request of this process is newer than any of another disk, whose process has ended. An earlier process
 // may have run before or after that disk was in use.
 bool Inbox::confirm_position(CustodyEntry& entry, const std::optional<TransferId>& last_request) {
   const std::string stream = entry.manifest->stream;
   if (queue_.find_first_unordered(stream) != &entry) return false;
   const CustodyEntry* last_entry = last_request ? find_open_pull(*last_request, stream) : nullptr;
-  if (last_request && last_entry == nullptr && !has_outcome(*last_request))
-    tickets_.set_foreign_request(stream, last_request);
+  if (last_request) record_last_request(stream, *last_request);
   const bool is_foreign = last_request && last_request == tickets_.find_foreign_request(stream);
   const bool is_last_request_later = last_entry != nullptr && awaits_ticket(*last_entry->manifest) &&
                                      last_entry->manifest->ticket->previous_request;

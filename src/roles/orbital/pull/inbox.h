@@ -38,6 +38,8 @@ class Inbox final : private PublisherClient {
   Reason explain_complete_pull(const CustodyEntry& entry) const;
   // The pulls that only the archive can continue. If there are too many, they take turns.
   StalledPullList select_stalled_pulls();
+  // `id` is the stream's last request in the log. If this disk lacks it, the stream's next pull names it.
+  void record_last_request(const std::string& stream, const TransferId& id);
   // Returns whether the pull is its stream's first without a ticket, and provably newer than last_request,
   // the stream's last request in the log. Refuses a first one without that proof.
   bool confirm_position(CustodyEntry& entry, const std::optional<TransferId>& last_request);

@@ -67,9 +67,15 @@ void OfferReceiver::handle_offer(NodeId gateway, const PullOffer& offer) {
 
 void OfferReceiver::handle_inbox_check(const MessageOrigin& origin, const InboxCheck& check) {
   if (!context_.is_gateway(origin.node)) return;
-  catalog_.load_statuses(check.ids, [this, gateway = origin.node, ids = check.ids] {
-    InboxCheck answer{ids};
-    for (const TransferId& id : ids) {
+  std::vector<TransferId> ids = check.ids;
+  for (const auto& [stream, id] : check.last_requests) ids.push_back(id);
+  catalog_.load_statuses(std::move(ids), [this, gateway = origin.node, check] {
+    for (const auto& [stream, id] : check.last_requests) {
+      // confirm_position() decides for the pulls that are already waiting.
+      if (inbox_.get_queue().find_first_unordered(stream) == nullptr) inbox_.record_last_request(stream, id);
+    }
+    InboxCheck answer{check.ids};
+    for (const TransferId& id : check.ids) {
       const bool is_visible =
           catalog_.has_final_status(id) && catalog_.find_status(id)->state == TransferState::kVisible;
       if (!is_visible) answer.unknown_ids.push_back(id);
