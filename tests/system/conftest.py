@@ -1,5 +1,6 @@
 """Fixtures that run clusters of real processes."""
 
+import collections
 import contextlib
 import shutil
 import subprocess
@@ -29,6 +30,12 @@ class SharedPath(PosixPath):
 @pytest.fixture
 def tmp_path(tmp_path):
     return SharedPath(tmp_path)
+
+
+def pytest_collection_modifyitems(items):
+    """A worker runs whole files, so the largest go first. Otherwise one of them runs alone at the end."""
+    test_counts = collections.Counter(item.path for item in items)
+    items.sort(key=lambda item: (-test_counts[item.path], item.path))
 
 
 @pytest.hookimpl(hookwrapper=True)
