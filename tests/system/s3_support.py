@@ -15,6 +15,8 @@ import pytest
 from lab_support import find_free_port, wait_until
 
 BUCKET = "test-bucket"
+# The tests must not call the credential services of the machine that runs them.
+INHERITED_CREDENTIAL_PREFIXES = ("AWS_CONTAINER_", "AWS_EC2_", "AWS_ENDPOINT_", "AWS_PROFILE", "AWS_ROLE_", "AWS_WEB_")
 
 
 def format_archive_settings(port, scheme="http"):
@@ -47,7 +49,11 @@ class MinioServer:
         if not shutil.which("minio") and "CI" not in os.environ:
             pytest.skip("the S3 tests need minio on PATH")
         secret = os.environ.get("MINIO_ROOT_PASSWORD") or secrets.token_hex(16)  # Shared within a test.
+        for name in [name for name in os.environ if name.startswith(INHERITED_CREDENTIAL_PREFIXES)]:
+            monkeypatch.delenv(name)
         for names, value in [
+            (("AWS_EC2_METADATA_DISABLED",), "true"),
+            (("AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE"), os.devnull),
             (("MINIO_ROOT_USER", "AWS_ACCESS_KEY_ID"), "obt-test"),
             (("MINIO_ROOT_PASSWORD", "AWS_SECRET_ACCESS_KEY"), secret),
             (("MINIO_UPDATE", "MINIO_CALLHOME_ENABLE", "MINIO_BROWSER"), "off"),

@@ -46,6 +46,7 @@ class GuardedStore : public ObjectStore {
   void read_object_range(const ObjectDescriptor& descriptor, Range range, const ByteSink& sink) override;
   void read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) override;
   void remove_object(const std::string& key) override;
+  void check_body_verification(const std::string& key) override { store_->check_body_verification(key); }
   void unshare_object(const std::string& key) override;
   std::set<std::string> find_absent_objects(const std::set<std::string>& keys) override;
   void run_jobs(std::span<const BlockingJob> jobs) override { store_->run_jobs(jobs); }

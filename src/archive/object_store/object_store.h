@@ -105,6 +105,8 @@ class ObjectStore {
   virtual void unshare_object(const std::string& /*key*/) {}  // Replaces its hard links with copies.
   // Those of `keys` that have no object.
   virtual std::set<std::string> find_absent_objects(const std::set<std::string>& keys) = 0;
+  // Throws unless a write to the absent `key` fails if the network corrupts its bytes.
+  virtual void check_body_verification(const std::string& /*key*/) {}
 
   // Runs jobs that call this store, concurrently if their time is mostly latency. If jobs throw, it throws
   // one of their errors once none is running.

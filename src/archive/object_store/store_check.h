@@ -5,7 +5,8 @@
 
 namespace obt {
 
-// Performs each kind of request below probes/, and throws the error of the first that fails.
+// Performs each kind of request below probes/, and throws the error of the first that fails. In a remote
+// store it also tests each behavior on which the safety of publication depends.
 void check_store(ObjectStore& store, const std::string& gateway_name);
 
 // Throws unless the store has space for a record of the largest fragment.

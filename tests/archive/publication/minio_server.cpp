@@ -33,7 +33,10 @@ MinioServer::MinioServer() {
   for (const char* name : {"MINIO_ROOT_USER", "AWS_ACCESS_KEY_ID"}) setenv(name, "obt-test", 1);
   for (const char* name : {"MINIO_ROOT_PASSWORD", "AWS_SECRET_ACCESS_KEY"}) setenv(name, secret.c_str(), 1);
   for (const char* name : {"MINIO_UPDATE", "MINIO_CALLHOME_ENABLE", "MINIO_BROWSER"}) setenv(name, "off", 1);
-  for (const char* name : {"AWS_SESSION_TOKEN", "AWS_REGION", "AWS_DEFAULT_REGION"}) unsetenv(name);
+  for (const char* name : {"AWS_SESSION_TOKEN", "AWS_REGION", "AWS_DEFAULT_REGION", "AWS_PROFILE", "AWS_ROLE_ARN", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI"}) unsetenv(name);
+  // The tests must not call the credential services of the machine that runs them.
+  for (const char* name : {"AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE"}) setenv(name, "/dev/null", 1);
+  setenv("AWS_EC2_METADATA_DISABLED", "true", 1);
   setenv("no_proxy", "127.0.0.1", 1);
   const std::string address = fmt::format("127.0.0.1:{}", find_free_port());
   config_ = {"s3://test-bucket/fleet one/", "http://" + address};

@@ -22,8 +22,9 @@ Sha256Digest compute_hmac_sha256(ByteView key, std::string_view message) {
 
 }  // namespace
 
-void sign_request(std::string_view method, std::string_view url, std::map<std::string, std::string>& headers,
-                  const Credentials& credentials, const std::string& region) {
+void sign_request(CurlRequest& request, const Credentials& credentials, const SignatureOptions& options) {
+  HeaderMap& headers = request.headers;
+  std::string_view url = request.url;
   url.remove_prefix(url.find("://") + 3);
   const std::string_view authority = url.substr(0, url.find('/'));
   url.remove_prefix(authority.size());
@@ -32,15 +33,15 @@ void sign_request(std::string_view method, std::string_view url, std::map<std::s
   const std::string time = fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(std::time(nullptr)));
   headers["host"] = authority;
   headers["x-amz-date"] = time;
-  headers.emplace("x-amz-content-sha256", "UNSIGNED-PAYLOAD");  // Uploads carry a signed CRC32C instead.
+  headers.emplace("x-amz-content-sha256", options.signs_body ? format_hex(compute_sha256(request.body)) : "UNSIGNED-PAYLOAD");
   if (!credentials.session_token.empty()) headers["x-amz-security-token"] = credentials.session_token;
 
-  std::string canonical_request = fmt::format("{}\n{}\n{}\n", method, path, query);
+  std::string canonical_request = fmt::format("{}\n{}\n{}\n", request.method, path, query);
   for (const auto& [name, value] : headers) canonical_request += fmt::format("{}:{}\n", name, value);
   const std::string header_names = fmt::to_string(fmt::join(std::views::keys(headers), ";"));
   canonical_request += fmt::format("\n{}\n{}", header_names, headers.at("x-amz-content-sha256"));
 
-  const std::array<std::string, 4> scope{time.substr(0, time.find('T')), region, "s3", "aws4_request"};
+  const std::array<std::string, 4> scope{time.substr(0, time.find('T')), options.region, options.service, "aws4_request"};
   Sha256Digest key = compute_hmac_sha256(as_bytes("AWS4" + credentials.secret_access_key), scope.front());
   for (const std::string& component : std::span(scope).subspan(1)) key = compute_hmac_sha256(key, component);
   const std::string signed_text = fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", time, fmt::join(scope, "/"),

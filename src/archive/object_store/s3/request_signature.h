@@ -2,15 +2,19 @@
 // x-amz-copy-source-range.
 #pragma once
 
-#include <map>
-
-#include "archive/object_store/s3/credential_provider.h"
+#include "archive/object_store/s3/credential_sources.h"
+#include "archive/object_store/s3/curl_handle.h"
 
 namespace obt {
 
-// Adds the headers that authenticate the request, whose body is unsigned. `url` must be canonical: encoded,
-// sorted, and with '=' in each parameter. The names of `headers` are in lower case.
-void sign_request(std::string_view method, std::string_view url, std::map<std::string, std::string>& headers,
-                  const Credentials& credentials, const std::string& region);
+struct SignatureOptions {
+  std::string region;
+  std::string service;
+  bool signs_body = false;  // It costs one SHA-256 of the body. Only S3 accepts an unsigned one.
+};
+
+// Adds the headers that authenticate the request. Its URL must be canonical: encoded, sorted, and with '=' in
+// each parameter.
+void sign_request(CurlRequest& request, const Credentials& credentials, const SignatureOptions& options);
 
 }  // namespace obt

@@ -4,47 +4,23 @@
 #include <sodium/utils.h>
 
 #include <pugixml.hpp>
-#include <thread>
-#include <utility>
 
-#include "archive/object_store/s3/curl_handle.h"
+#include "archive/object_store/s3/aws_settings.h"
+#include "archive/object_store/s3/request_retries.h"
 #include "archive/object_store/s3/request_signature.h"
 #include "base/config/text_values.h"
+#include "format/manifest/hash_chain.h"
 
 namespace obt {
 namespace {
 
 constexpr std::string_view kScheme = "s3://";
-constexpr int kMaximumAttemptCount = 6;
-constexpr Duration kInitialRetryDelay = 100ms;
-constexpr Duration kRetryPeriod = 10s;
-constexpr long kConnectTimeoutSeconds = 5;
+constexpr int kMaximumSigningChangeCount = 5;
+// It includes name resolution, in which glibc waits 5 s for each of up to three name servers.
+constexpr long kConnectTimeoutSeconds = 20;
 constexpr long kUploadBufferBytes = 256 * kKibibyte;
 // A key has at most 1,024 bytes, and the rest is for objects/NODE/STREAM/SEQUENCE/NAME.
 constexpr std::size_t kMaximumPrefixBytes = 360;
-
-CurlHeaderList make_header_list(const std::map<std::string, std::string>& headers) {
-  CurlHeaderList list(nullptr, curl_slist_free_all);
-  for (const auto& [name, value] : headers) {
-    list.reset(curl_slist_append(list.release(), fmt::format("{}: {}", name, value).c_str()));
-  }
-  return list;
-}
-
-std::size_t append_body(char* data, std::size_t /*element_size*/, std::size_t size, void* body) {
-  static_cast<std::string*>(body)->append(data, size);
-  return size;
-}
-
-void set_method_options(CURL* handle, const S3Request& request) {
-  curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
-  if (request.method == "HEAD") curl_easy_setopt(handle, CURLOPT_NOBODY, 1L);
-  if (request.method != "PUT" && request.method != "POST") return;
-  // With a null pointer, libcurl would read the body from standard input.
-  curl_easy_setopt(handle, CURLOPT_POSTFIELDS,
-                   request.body.empty() ? "" : static_cast<const void*>(request.body.data()));
-  curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
-}
 
 // A proxy may answer with a page of its own and the status 200. The callers of other requests parse a result.
 bool is_object_response(const S3Request& request, const S3Response& response) {
@@ -53,11 +29,7 @@ bool is_object_response(const S3Request& request, const S3Response& response) {
   return response.headers.contains("etag") && (request.method != "PUT" || response.body.empty());
 }
 
-void parse_response(CURL* handle, const S3Request& request, S3Response& response) {
-  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);
-  for (curl_header* header = nullptr; (header = curl_easy_nextheader(handle, CURLH_HEADER, -1, header));) {
-    response.headers[to_lower_case(header->name)] = header->value;
-  }
+void parse_response(const S3Request& request, S3Response& response) {
   // CompleteMultipartUpload, a POST, and UploadPartCopy may report an error in the body of a 200 response.
   const bool has_success_status = response.status / 100 == 2;
   if (has_success_status && request.method != "POST" && !request.headers.contains(kCopySourceHeader)) {
@@ -75,6 +47,27 @@ void parse_response(CURL* handle, const S3Request& request, S3Response& response
   response.error_code =
       error.child("Code").text().as_string(has_success_status ? "InternalError" : "UnknownError");
   response.error_message = fmt::format("HTTP {} {}", response.status, error.child_value("Message"));
+  const auto region_header = response.headers.find("x-amz-bucket-region");
+  response.bucket_region =
+      region_header == response.headers.end() ? error.child_value("Region") : region_header->second;
+  if (response.status / 100 == 3) {
+    response.error_message += fmt::format(" (set `endpoint` to that of the bucket: region={} host={})",
+                                          response.bucket_region, error.child_value("Endpoint"));
+  } else if (request.key.empty() && response.error_code == "NoSuchKey") {
+    response.error_code = "InvalidEndpoint";
+    response.error_message = "the endpoint already names a bucket: remove the bucket's name from its path or host";
+  }
+}
+
+bool is_checksum_mismatch(const S3Response& response) {
+  return response.error_code == "BadDigest" || response.error_code == "XAmzContentChecksumMismatch" ||
+         response.error_code == "XAmzContentSHA256Mismatch";
+}
+
+// The response to HEAD has no error code.
+bool is_throttled(const S3Response& response) {
+  return response.status == 429 || response.error_code == "SlowDown" ||
+         (response.status == 503 && response.request_line.starts_with("HEAD "));
 }
 
 // The codes are those of a bucket's quota in MinIO and in Ceph.
@@ -84,11 +77,10 @@ bool is_storage_exhausted(const S3Response& response) {
 }
 
 bool is_transient(const S3Response& response) {
-  return response.status == 0 || response.status == 429 ||
-         (response.status >= 500 && response.status != 501) || response.error_code == "InternalError" ||
-         response.error_code == "SlowDown" || response.error_code == "RequestTimeout" ||
-         response.error_code == "ConditionalRequestConflict" || response.error_code == "OperationAborted" ||
-         response.error_code == "BadDigest" || response.error_code == "XAmzContentChecksumMismatch";
+  return response.status == 0 || is_throttled(response) ||
+         (response.status >= 500 && response.status != kNotImplemented) || response.error_code == "InternalError" ||
+         response.error_code == "RequestTimeout" ||
+         response.error_code == "ConditionalRequestConflict" || response.error_code == "OperationAborted" || is_checksum_mismatch(response);
 }
 
 // S3 answers an expired session token with 400, and revoked keys with 403.
@@ -135,8 +127,8 @@ S3Client::S3Client(const ArchiveConfig& config)
                 "store {} needs an endpoint that starts with https:// or http://, not \"{}\"", config.store,
                 config.endpoint);
   }
-  credentials_.emplace();
-  region_ = find_aws_region();
+  credentials_.emplace(endpoint_);
+  region_ = find_aws_region(endpoint_);
   if (endpoint_.starts_with("https://")) certificates_.emplace(get_environment_variable("AWS_CA_BUNDLE"));
 }
 
@@ -149,24 +141,51 @@ S3Response S3Client::read_metadata(const std::string& key) {
 }
 
 S3Response S3Client::send_request(const S3Request& request) {
-  const auto deadline = std::chrono::steady_clock::now() + kRetryPeriod;
-  for (int attempt_count = 1;; ++attempt_count) {
+  return send_with_retries(request, /*is_body_corrupt=*/false);
+}
+
+void S3Client::check_body_verification(const std::string& key) {
+  const ByteView original = as_bytes("original");
+  S3Request request{.method = "PUT", .key = key,
+                    .headers = {{"if-none-match", "*"}, {kChecksumHeader, format_s3_checksum(original)}},
+                    .body = as_bytes("modified")};
+  if (!is_checksum_supported_) request.headers["x-amz-content-sha256"] = format_hex(compute_sha256(original));
+  const S3Response response = send_with_retries(request, /*is_body_corrupt=*/true);
+  if (response.status == 400) return;
+  response.check_success();
+  throw Error(ErrorCode::kInvalidArgument,
+              "the store does not verify checksums: it accepted a corrupt body for {}, so publication in it would not be safe",
+              format_location(key));
+}
+
+S3Response S3Client::send_with_retries(const S3Request& request, bool is_body_corrupt) {
+  int signing_change_count = 0;
+  for (RequestRetries retries;;) {
     const Credentials credentials = credentials_->get_credentials();
-    S3Response response = send_once(request, credentials);
+    const std::string region = get_region();
+    S3Response response = send_once(request, credentials, region);
+    if (is_body_corrupt && is_checksum_mismatch(response)) return response;
     if (response.is_denied())
       response.error_message +=
           fmt::format(" (the request needs {})", get_required_permission(request, response));
-    if (may_reject_credentials(response)) {
-      if (attempt_count < kMaximumAttemptCount && credentials_->replace_rejected_credentials(credentials))
+    if (may_reject_credentials(response) && signing_change_count++ < kMaximumSigningChangeCount) {
+      if (!response.bucket_region.empty() && response.bucket_region != region && response.status == 400) {
+        const std::scoped_lock lock(region_mutex_);
+        region_ = response.bucket_region;
         continue;
+      }
+      if (credentials_->replace_rejected_credentials(credentials)) continue;
       if (const std::string error = credentials_->get_refresh_error(); !error.empty())
         response.error_message += "; the credentials were not refreshed: " + error;
     }
-    const bool is_last_attempt =
-        attempt_count == kMaximumAttemptCount || std::chrono::steady_clock::now() > deadline;
-    if (!is_transient(response) || is_storage_exhausted(response) || is_last_attempt) return response;
-    std::this_thread::sleep_for(kInitialRetryDelay * (1 << (attempt_count - 1)));
+    if (!is_transient(response) || is_storage_exhausted(response) || !retries.wait_for_retry(is_throttled(response)))
+      return response;
   }
+}
+
+std::string S3Client::get_region() {
+  const std::scoped_lock lock(region_mutex_);
+  return region_;
 }
 
 std::string S3Client::format_location(const std::string& key) const {
@@ -182,45 +201,33 @@ std::string S3Client::format_object_path(const std::string& key) const {
 
 // The URL is canonical, as sign_request() requires.
 std::string S3Client::format_url(const S3Request& request) const {
-  std::string url = endpoint_ + format_object_path(request.key);
-  char separator = '?';
-  for (const auto& [name, value] : request.query) {
-    url += fmt::format("{}{}={}", std::exchange(separator, '&'), name, encode_url_component(value));
-  }
-  return url;
+  return endpoint_ + format_object_path(request.key) + (request.query.empty() ? "" : "?") +
+         format_url_parameters(request.query);
 }
 
-S3Response S3Client::send_once(const S3Request& request, const Credentials& credentials) {
-  std::map<std::string, std::string> headers = request.headers;
-  headers.emplace("content-type", "application/octet-stream");
-  const std::string url = format_url(request);
-  sign_request(request.method, url, headers, credentials, region_);
-  const CurlHeaderList header_list = make_header_list(headers);
-  S3Response response{.request_line = request.method + " " + format_location(request.key)};
-
+S3Response S3Client::send_once(const S3Request& request, const Credentials& credentials, const std::string& region) {
+  CurlRequest signed_request{request.method, format_url(request), request.headers, request.body};
+  signed_request.headers.emplace("content-type", "application/octet-stream");
+  sign_request(signed_request, credentials, {region, "s3", /*signs_body=*/!is_checksum_supported_});
   CurlHandle connection = handles_.acquire_handle();
   CURL* handle = connection.get();
-  curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
-  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, header_list.get());
-  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, static_cast<long>(request.stall_timeout.count()));
   curl_easy_setopt(handle, CURLOPT_EXPECT_100_TIMEOUT_MS, 0L);  // Saves a round trip for each part.
   curl_easy_setopt(handle, CURLOPT_DNS_SHUFFLE_ADDRESSES, 1L);  // Spreads connections over the servers.
   curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kUploadBufferBytes);
-  curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
-  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
   if (certificates_) certificates_->configure_handle(handle);
-  set_method_options(handle, request);
-  if (const CURLcode result = curl_easy_perform(handle); result == CURLE_OK) {
-    parse_response(handle, request, response);
-  } else {
-    response.error_code = "NetworkError";
-    response.error_message = fmt::format("{} (endpoint {})", curl_easy_strerror(result), endpoint_);
-  }
-  curl_easy_reset(handle);
+  S3Response response{perform_request(handle, signed_request), request.method + " " + format_location(request.key)};
   handles_.release_handle(std::move(connection));
+  if (response.status == 0) {
+    response.error_code = "NetworkError";
+    response.error_message = fmt::format("{} (endpoint {})", response.network_error, endpoint_);
+    return response;
+  }
+  parse_response(request, response);
+  if (request.method == "PUT" && response.error_code.empty() && response.headers.contains(kChecksumHeader))
+    is_checksum_supported_ = true;
   return response;
 }
 

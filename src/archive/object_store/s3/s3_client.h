@@ -1,6 +1,7 @@
 // Signed, retried, path-style S3 requests over libcurl.
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "archive/object_store/s3/certificate_store.h"
@@ -17,21 +18,20 @@ inline constexpr const char* kCopySourceHeader = "x-amz-copy-source";
 inline constexpr long kNotFoundStatus = 404;
 inline constexpr long kConflict = 409;
 inline constexpr long kPreconditionFailed = 412;
+inline constexpr long kNotImplemented = 501;
 
 struct S3Request {
   std::string method;
   std::string key;  // Relative to the store's prefix. Empty for a request to the bucket.
   std::map<std::string, std::string> query;
-  std::map<std::string, std::string> headers;
+  HeaderMap headers;
   ByteView body;
   std::chrono::seconds stall_timeout = kDefaultS3StallTimeout;
 };
 
-struct S3Response {
-  std::string request_line;                    // The method and location, for error messages.
-  long status = 0;                             // 0 if no response arrived.
-  std::map<std::string, std::string> headers;  // Names are in lower case.
-  std::string body;
+struct S3Response : CurlResponse {
+  std::string request_line;  // The method and location, for error messages.
+  std::string bucket_region;  // Set if an error names it.
   std::string error_code;  // Empty on success.
   std::string error_message;
 
@@ -53,22 +53,29 @@ class S3Client {
   // Loads the credentials, the region and any extra CA bundle. Throws kInvalidArgument.
   explicit S3Client(const ArchiveConfig& config);
 
-  // Blocks. Repeats the request for a few seconds after a network error, throttling, a conflict or a server
-  // error, and with refreshed credentials after a rejection.
+  // Blocks. Repeats the request after a network error, throttling, a conflict or a server error, with refreshed
+  // credentials after a rejection, and for the bucket's region if an error names another.
   S3Response send_request(const S3Request& request);
   S3Response read_metadata(const std::string& key);          // Blocks. Use it instead of HEAD.
+  // Blocks. Throws unless the service rejects a write to `key` whose body differs from its checksums.
+  void check_body_verification(const std::string& key);
   const std::string& get_prefix() const { return prefix_; }  // Empty, or ends with '/'.
   std::string format_location(const std::string& key) const;
   std::string format_object_path(const std::string& key) const;  // /BUCKET/PREFIX/KEY, percent-encoded.
 
  private:
   std::string format_url(const S3Request& request) const;
-  S3Response send_once(const S3Request& request, const Credentials& credentials);
+  S3Response send_with_retries(const S3Request& request, bool is_body_corrupt);
+  S3Response send_once(const S3Request& request, const Credentials& credentials, const std::string& region);
+  std::string get_region();
 
   std::string endpoint_;
   std::string bucket_;
   std::string prefix_;
+  std::mutex region_mutex_;
   std::string region_;
+  // A service that verifies kChecksumHeader repeats it in its response. Until then, bodies are signed too.
+  std::atomic<bool> is_checksum_supported_ = false;
   std::optional<CredentialProvider> credentials_;  // Loaded once the configuration is validated.
   std::optional<CertificateStore> certificates_;   // For an HTTPS endpoint.
   CurlHandlePool handles_{/*idle_timeout=*/15s};

@@ -30,7 +30,6 @@ constexpr std::size_t kMaximumPrefetchedChunks = 8;
 constexpr std::uint64_t kMaximumObjectBytes = INT64_MAX;
 constexpr std::size_t kMaximumConcurrentCopies = 128;
 constexpr std::uint64_t kMaximumCopiedPartBytes = 512 * kMebibyte;
-constexpr long kNotImplemented = 501;
 constexpr long kPartialContent = 206;
 constexpr long kRangeNotSatisfiable = 416;
 constexpr std::string_view kConflictCode = "ConditionalRequestConflict";
@@ -303,6 +302,8 @@ class S3Store final : public ObjectStore {
     run_jobs(jobs);
     return absent_keys;
   }
+
+  void check_body_verification(const std::string& key) override { client_.check_body_verification(key); }
 
   void run_jobs(std::span<const BlockingJob> jobs) override {
     job_pool_.run_jobs(jobs.size(), kMaximumConcurrentJobs, [&](std::size_t index) { jobs[index](); });

@@ -1,0 +1,11 @@
+// Selects the source of this process's AWS credentials. docs/s3.md has the order.
+#pragma once
+
+#include "archive/object_store/s3/credential_sources.h"
+
+namespace obt {
+
+// Blocks. Throws if the selected source fails: a later source would be another identity.
+IssuedCredentials load_aws_credentials(const std::string& store_endpoint);
+
+}  // namespace obt
