@@ -18,11 +18,13 @@ from shard_support import put_shard, read_shards
 from test_s3_archive import read_startup_error
 
 
-def send_signed_request(minio, method, target, body="", service="s3"):
+def send_signed_request(minio, method, target, body="", service="s3", header=None):
     """Returns the response's XML document, or None if it has no body."""
     command = ["curl", "-sS", "--fail-with-body", "-X", method, "--aws-sigv4", f"aws:amz:us-east-1:{service}"]
     command += ["--user", f"{os.environ['MINIO_ROOT_USER']}:{os.environ['MINIO_ROOT_PASSWORD']}"]
     command += ["-H", f"x-amz-content-sha256: {hashlib.sha256(body.encode()).hexdigest()}"]
+    if header:
+        command += ["-H", header]
     if body:
         command += [
             "-d",

@@ -44,6 +44,8 @@ class ObjectWriter {
   // Thread-safe, in any order. In a remote store, all parts but the last have at least 5 MiB.
   virtual void write_part(std::size_t part_index, std::uint64_t offset, ByteView bytes) = 0;
   virtual void set_final_size(std::uint64_t /*size_bytes*/) {}  // Optional. Call it before the first part.
+  // Call it after set_final_size(). If true, a part stays in memory until its predecessor is written.
+  virtual bool needs_ordered_parts() const { return false; }
   // A thread-safe hint: the ranges of a tar archive that are the contents of large files.
   virtual void add_tar_members(const IntervalSet& /*members*/) {}
   virtual std::uint64_t measure_free_bytes() { return UINT64_MAX; }

@@ -120,6 +120,7 @@ std::optional<PartPipeline::Step> PartPipeline::take_part_step(const IntervalSet
       if (!is_readable(part.payload_range) || !std::ranges::all_of(part.twin_ranges, is_readable)) continue;
       if (part.file_range.begin < decoded_begin_)
         return create_verbatim_step(waiting_parts_.extract(next).mapped().file_range);
+      if (writer_.needs_ordered_parts() && next != waiting_parts_.begin()) return std::nullopt;
       if (part.entry == nullptr && !unhashed_range_.empty() &&
           *options_.total_unhashed_bytes >= kMaximumUnhashedBytes)
         return std::nullopt;

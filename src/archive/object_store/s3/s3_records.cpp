@@ -1,13 +1,17 @@
 #include "archive/object_store/s3/s3_records.h"
 
+#include <spdlog/spdlog.h>
+
 #include "archive/object_store/record_format.h"
 #include "archive/object_store/s3/s3_document.h"
+#include "base/config/text_values.h"
 
 namespace obt {
 namespace {
 
 constexpr const char* kReplacementsKey = "replacements";
 constexpr int kMaximumConflictCount = 200;  // Each conflict means that another writer has succeeded.
+constexpr int kMaximumEtagRejectionCount = 8;
 
 // Holds a record's new value while the record itself is deleted and created again.
 struct Replacement {
@@ -28,6 +32,12 @@ bool is_intact_record(const std::string& key, ByteView bytes) try {
   return false;
 }
 
+// No service has a code for it. These are the messages of Amazon S3 and Ceph, and of MinIO.
+bool is_version_locked(const S3Response& response) {
+  const std::string message = to_lower_case(response.error_message);
+  return message.find("object lock") != std::string::npos || message.find("worm protected") != std::string::npos;
+}
+
 }  // namespace
 
 bool S3Records::create_record(const std::string& key, ByteView bytes) {
@@ -41,22 +51,33 @@ bool S3Records::create_record(const std::string& key, ByteView bytes) {
 // A record that has these bytes is not written again, so the retry of a successful request changes nothing.
 void S3Records::replace_record(const std::string& key, ByteView bytes) {
   std::string etag;
+  bool omits_quotes = needs_unquoted_etags_;
+  int rejection_count = 0;  // Of a condition that still holds.
   for (int conflict_count = 0; conflict_count < kMaximumConflictCount; ++conflict_count) {
-    const S3Response response = put_object(key, bytes, etag);
+    std::string condition = etag;
+    if (omits_quotes) std::erase(condition, '"');
+    const S3Response response = put_object(key, bytes, condition);
     // While a record of this log is deleted, another gateway could append at its index.
     if (!etag.empty() && response.is_denied() && !has_root(key, {"deletions"})) {
       if (recreate_record(key, bytes)) return;
     } else if (response.status != kPreconditionFailed && !response.is_missing()) {
       response.check_success();
-      if (!etag.empty()) remove_noncurrent_versions(key, response);
-      return;
+      if (etag.empty()) return;
+      needs_unquoted_etags_ = omits_quotes;
+      return remove_noncurrent_versions(key, response);
     }
     S3Response current = client_.send_request({"GET", key});
     if (!current.is_missing()) {
       current.check_success();
       if (current.body == as_text(bytes)) return remove_noncurrent_versions(key, current);
     }
-    etag = current.is_missing() ? "" : current.headers["etag"];
+    const std::string previous_etag = std::exchange(etag, current.is_missing() ? "" : current.headers["etag"]);
+    if (etag.empty() || etag != previous_etag) continue;
+    omits_quotes = !omits_quotes;
+    if (++rejection_count == kMaximumEtagRejectionCount) {
+      throw Error(ErrorCode::kUnavailable, "the store rejects If-Match with the current ETag of {}, with and without quotes",
+                  client_.format_location(key));
+    }
   }
   throw Error(ErrorCode::kUnavailable, "other writers replaced {} during each of {} attempts",
               client_.format_location(key), kMaximumConflictCount);
@@ -151,14 +172,32 @@ std::vector<std::string> S3Records::list_objects(const std::string& key, const s
 void S3Records::remove_noncurrent_versions(const std::string& key, const S3Response& write_response) {
   const auto version_id = write_response.headers.find("x-amz-version-id");
   if (version_id == write_response.headers.end() || version_id->second == "null" ||
-      has_root(key, {"objects", kRecoveredKey}))
+      has_root(key, {"objects", kRecoveredKey}) || !can_remove_versions_)
     return;
+  for (const std::string& id : list_obsolete_versions(key)) {
+    const S3Response response = client_.send_request({"DELETE", key, {{"versionId", id}}});
+    if (is_version_locked(response)) {
+      // The later delete markers must stay too, or this version would become current.
+      if (can_remove_versions_.exchange(false))
+        spdlog::info("event=object_lock_found detail=\"noncurrent versions are left to the bucket's lifecycle rules\"");
+      return;
+    }
+    if (!response.is_missing()) response.check_success();
+  }
+}
+
+std::vector<std::string> S3Records::list_obsolete_versions(const std::string& key) {
   const std::string full_key = client_.get_prefix() + key;
   S3Request request{.method = "GET", .query = {{"prefix", full_key}, {"versions", ""}}};
   std::vector<std::string> version_ids;
   std::string current_marker_id;
   for (bool has_more = true; has_more;) {
-    const pugi::xml_document document = parse_result(client_.send_request(request), "ListVersionsResult");
+    const S3Response response = client_.send_request(request);
+    if (response.status == kNotImplemented) {  // Cloudflare R2 returns version ids, but keeps no versions.
+      can_remove_versions_ = false;
+      return {};
+    }
+    const pugi::xml_document document = parse_result(response, "ListVersionsResult");
     const pugi::xml_node page = document.document_element();
     for (const pugi::xml_node& version : page) {
       if (version.child_value("Key") != full_key) continue;
@@ -179,10 +218,7 @@ void S3Records::remove_noncurrent_versions(const std::string& key, const S3Respo
   // holds for a noncurrent marker too, if another gateway removes the current one.
   std::ranges::reverse(version_ids);
   if (!current_marker_id.empty()) version_ids.push_back(current_marker_id);
-  for (const std::string& id : version_ids) {
-    const S3Response response = client_.send_request({"DELETE", key, {{"versionId", id}}});
-    if (!response.is_missing()) response.check_success();
-  }
+  return version_ids;
 }
 
 // A reader that misses `key` between its deletion and its creation finds the Replacement, also after a crash.

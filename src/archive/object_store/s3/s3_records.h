@@ -32,6 +32,7 @@ class S3Records {
   void delete_object(const std::string& key);
   std::vector<std::string> list_objects(const std::string& key, const std::string& name_prefix = "");
   void remove_noncurrent_versions(const std::string& key, const S3Response& write_response);
+  std::vector<std::string> list_obsolete_versions(const std::string& key);  // In the order of their removal.
 
   // For a bucket that denies If-Match, and thus every overwrite. Returns false if another request has created
   // the key again.
@@ -42,6 +43,8 @@ class S3Records {
   S3Client& client_;
   const std::function<std::string()> create_unique_name_;
   std::atomic<bool> is_overwrite_denied_ = false;
+  std::atomic<bool> needs_unquoted_etags_ = false;  // Some releases of Ceph compare If-Match without quotes.
+  std::atomic<bool> can_remove_versions_ = true;
 };
 
 }  // namespace obt

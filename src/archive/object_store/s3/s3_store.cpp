@@ -7,9 +7,9 @@
 #include <future>
 #include <ranges>
 #include <set>
-#include <sstream>
 
 #include "archive/object_store/record_format.h"
+#include "archive/object_store/s3/multipart_upload.h"
 #include "archive/object_store/s3/s3_document.h"
 #include "archive/object_store/s3/s3_records.h"
 #include "base/core/rounding.h"
@@ -20,9 +20,9 @@ namespace obt {
 namespace {
 
 constexpr const char* kSha256Header = "x-amz-meta-sha256";
+const HeaderMap kPartChecksumHeaders{{"x-amz-checksum-algorithm", "CRC32C"}};
 constexpr std::size_t kMaximumConcurrentJobs = 64;  // For each call of run_jobs().
 constexpr int kMaximumJobThreads = 256;  // For all calls together. A new gateway reads every log at once.
-constexpr std::size_t kMinimumCompletedPartsPerSecond = 10;
 constexpr std::size_t kKeysPerListing = 1000;
 constexpr std::size_t kMinimumListedKeyCount =
     64;  // For fewer keys, HEAD requests are faster than a listing.
@@ -32,59 +32,19 @@ constexpr std::size_t kMaximumConcurrentCopies = 128;
 constexpr std::uint64_t kMaximumCopiedPartBytes = 512 * kMebibyte;
 constexpr long kPartialContent = 206;
 constexpr long kRangeNotSatisfiable = 416;
-constexpr std::string_view kConflictCode = "ConditionalRequestConflict";
-constexpr auto kCompletionRejectionCodes =
-    std::to_array<std::string_view>({"PreconditionFailed", "NoSuchUpload", "InvalidPart", "InvalidPartOrder",
-                                     "EntityTooSmall", kConflictCode});
+constexpr std::uint64_t kSmallestServicePartBytes = 5 * kMebibyte;
 
 enum class Comparison { kAbsent, kEqual, kDifferent };
 
-struct Upload {
-  std::string key;
-  std::string upload_id;
-
-  OBT_FIELDS(key, upload_id)
-};
-
-struct UploadedPart {
-  std::string etag;
-  std::string checksum;  // Empty for a copied part.
-
-  OBT_FIELDS(etag, checksum)
-};
-
-struct Receipt {
-  Upload upload;
-  std::map<std::size_t, UploadedPart> parts;  // By part number.
-
-  OBT_FIELDS(upload, parts)
-};
-
-std::string format_completion_body(const Receipt& receipt) {
-  pugi::xml_document document;
-  pugi::xml_node root = document.append_child("CompleteMultipartUpload");
-  root.append_attribute("xmlns") = "http://s3.amazonaws.com/doc/2006-03-01/";
-  for (const auto& [part_number, part] : receipt.parts) {
-    pugi::xml_node element = root.append_child("Part");
-    if (!part.checksum.empty()) element.append_child("ChecksumCRC32C").text() = part.checksum.c_str();
-    element.append_child("ETag").text() = part.etag.c_str();
-    element.append_child("PartNumber").text() = part_number;
-  }
-  std::ostringstream body;
-  document.save(body, "", pugi::format_raw);
-  return body.str();
-}
-
-// S3 may take minutes to complete a large upload, and meanwhile sends only an occasional space.
-std::chrono::seconds compute_completion_timeout(const Receipt& receipt) {
-  return kDefaultS3StallTimeout +
-         std::chrono::seconds(receipt.parts.size() / kMinimumCompletedPartsPerSecond);
+bool are_parts_rejected(const S3Response& response) {
+  return response.error_code == "InvalidPart" || response.error_code == "InvalidPartOrder" ||
+         response.error_code == "EntityTooSmall";
 }
 
 // Whether the upload has to be started again.
 bool is_completion_rejected(const S3Response& response) {
-  return response.status == kPreconditionFailed || response.is_denied() ||
-         std::ranges::count(kCompletionRejectionCodes, response.error_code) > 0;
+  return response.status == kPreconditionFailed || response.is_denied() || are_parts_rejected(response) ||
+         response.error_code == "PreconditionFailed" || response.error_code == "NoSuchUpload" || response.error_code == kConflictCode;
 }
 
 // The keys of one group differ only in their last two components.
@@ -100,64 +60,6 @@ std::vector<std::set<std::string>> group_adjacent_keys(const std::set<std::strin
   }
   return groups;
 }
-
-std::string format_staging_key(const std::string& name) { return fmt::format("{}/{}", kStagingKey, name); }
-
-S3Request create_part_request(const Upload& upload, std::size_t part_number) {
-  return {"PUT", upload.key, {{"partNumber", std::to_string(part_number)}, {"uploadId", upload.upload_id}}};
-}
-
-void abort_upload(S3Client& client, const Upload& upload) {
-  const S3Response response = client.send_request({"DELETE", upload.key, {{"uploadId", upload.upload_id}}});
-  if (!response.is_missing()) response.check_success();
-}
-
-class MultipartWriter final : public ObjectWriter {
- public:
-  MultipartWriter(ObjectStore& store, S3Client& client, StagedObject object, Upload upload)
-      : store_(store), client_(client), object_(std::move(object)), receipt_{std::move(upload)} {}
-
-  bool link_file(FileSystem& /*file_system*/, const Path& /*path*/) override { return false; }
-
-  void write_part(std::size_t part_index, std::uint64_t /*offset*/, ByteView bytes) override {
-    const std::size_t part_number = part_index + 1;
-    const std::string checksum = format_s3_checksum(bytes);
-    S3Request request = create_part_request(receipt_.upload, part_number);
-    request.headers = {{kChecksumHeader, checksum}};
-    request.body = bytes;
-    S3Response response = client_.send_request(request);
-    response.check_success();
-    const std::scoped_lock lock(mutex_);
-    receipt_.parts[part_number] = {response.headers["etag"], checksum};
-  }
-
-  Bytes save_state() override {
-    const std::scoped_lock lock(mutex_);
-    return encode_value(receipt_);
-  }
-
-  bool resume_staging(const std::string& staging_name, ByteView state) override {
-    if (!store_.read_record(format_staging_key(staging_name))) return false;
-    abort_upload(client_, receipt_.upload);
-    receipt_ = decode_value<Receipt>(state);
-    store_.replace_record(format_staging_key(object_.staging_name), encode_record(receipt_.upload));
-    store_.remove_record(format_staging_key(staging_name));
-    return true;
-  }
-
-  StagedObject finish_object() override {
-    if (receipt_.parts.empty()) write_part(0, 0, {});  // An upload needs a part.
-    object_.receipt = encode_value(receipt_);
-    return object_;
-  }
-
- private:
-  ObjectStore& store_;
-  S3Client& client_;
-  StagedObject object_;
-  std::mutex mutex_;
-  Receipt receipt_;
-};
 
 class S3Store final : public ObjectStore {
  public:
@@ -182,6 +84,7 @@ class S3Store final : public ObjectStore {
   }
 
   void check_key_is_usable(const ObjectDescriptor& descriptor) override {
+    report_part_rejection(descriptor.key);
     check_completion_is_allowed(descriptor.key);
     if (was_occupied(descriptor.key) && compare_object(descriptor) == Comparison::kDifferent) {
       throw Error(ErrorCode::kAlreadyExists, "{} exists with other content", format_location(descriptor.key));
@@ -190,14 +93,15 @@ class S3Store final : public ObjectStore {
 
   std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
                                              const ObjectDescriptor& descriptor) override {
-    const Upload upload = begin_upload(staging_name, descriptor, {{"x-amz-checksum-algorithm", "CRC32C"}});
-    return std::make_unique<MultipartWriter>(*this, client_, StagedObject{descriptor, staging_name}, upload);
+    return create_multipart_writer(*this, client_, {descriptor, staging_name},
+                                   begin_upload(staging_name, descriptor, kPartChecksumHeaders),
+                                   std::bind_front(&S3Store::needs_equal_parts, this));
   }
 
   // The upload has no checksum algorithm, because MinIO then rejects UploadPartCopy.
   StagedObject stage_copy(const std::string& staging_name, const ObjectDescriptor& descriptor,
                           const StagedObject& source, std::uint64_t size_bytes) override {
-    Receipt receipt{begin_upload(staging_name, descriptor, {})};
+    UploadReceipt receipt{begin_upload(staging_name, descriptor, {})};
     const std::uint64_t part_bytes = std::clamp(divide_rounding_up(size_bytes, 4 * kMaximumConcurrentCopies),
                                                 kMinimumPartBytes, kMaximumCopiedPartBytes);
     const std::size_t part_count = divide_rounding_up(size_bytes, part_bytes);
@@ -206,10 +110,11 @@ class S3Store final : public ObjectStore {
     job_pool_.run_jobs(part_count, kMaximumConcurrentCopies, [&](std::size_t index) {
       if (is_copy_refused) return;
       S3Request request = create_part_request(receipt.upload, index + 1);
-      request.headers = {
-          {kCopySourceHeader, client_.format_object_path(source.descriptor.key)},
-          {"x-amz-copy-source-range", fmt::format("bytes={}-{}", index * part_bytes,
-                                                  std::min((index + 1) * part_bytes, size_bytes) - 1)}};
+      request.headers = {{kCopySourceHeader, client_.format_object_path(source.descriptor.key)}};
+      if (part_count > 1) {  // Amazon S3 accepts a range only for a source above 5 MB.
+        request.headers["x-amz-copy-source-range"] = fmt::format("bytes={}-{}", index * part_bytes,
+                                                  std::min((index + 1) * part_bytes, size_bytes) - 1);
+      }
       const S3Response response = client_.send_request(request);
       if (response.is_denied() || response.status == kNotImplemented) return is_copy_refused.store(true);
       receipt.parts.at(index + 1).etag =
@@ -223,8 +128,8 @@ class S3Store final : public ObjectStore {
   // No origin needs another verification: the server checks each part against the receipt, and parts cannot
   // change.
   bool expose_object(const StagedObject& object, StagingOrigin origin) override {
-    const auto receipt = decode_value<Receipt>(object.receipt);
-    const S3Response response = complete_upload(receipt);
+    const auto receipt = decode_value<UploadReceipt>(object.receipt);
+    const S3Response response = complete_upload(client_, receipt);
     if (!is_completion_rejected(response)) {
       parse_result(response, "CompleteMultipartUploadResult");
       const std::scoped_lock lock(mutex_);
@@ -232,9 +137,10 @@ class S3Store final : public ObjectStore {
       return true;
     }
     abort_upload(client_, receipt.upload);
-    if (response.is_denied()) {
+    {
       const std::scoped_lock lock(mutex_);
-      denied_receipts_[object.descriptor.key] = receipt;
+      if (response.is_denied()) denied_receipts_[object.descriptor.key] = receipt;
+      if (are_parts_rejected(response)) part_rejections_[object.descriptor.key] = response;
     }
     return compare_object(object.descriptor) == Comparison::kEqual;
   }
@@ -242,7 +148,7 @@ class S3Store final : public ObjectStore {
   void discard_staging(const std::string& staging_name) override {
     const std::string key = format_staging_key(staging_name);
     if (!take_completed_name(staging_name)) {
-      const std::optional<Upload> upload = load_record<Upload>(*this, key);
+      const std::optional<MultipartUpload> upload = load_record<MultipartUpload>(*this, key);
       if (!upload) return;
       abort_upload(client_, *upload);
     }
@@ -313,42 +219,50 @@ class S3Store final : public ObjectStore {
   bool is_remote() const override { return true; }
 
  private:
-  Upload begin_upload(const std::string& staging_name, const ObjectDescriptor& descriptor,
+  MultipartUpload begin_upload(const std::string& staging_name, const ObjectDescriptor& descriptor,
                       std::map<std::string, std::string> headers) {
     check_key_is_usable(descriptor);
     headers[kSha256Header] = format_hex(descriptor.sha256);
     const S3Response response = client_.send_request({"POST", descriptor.key, {{"uploads", ""}}, headers});
     const pugi::xml_document document = parse_result(response, "InitiateMultipartUploadResult");
-    Upload upload{descriptor.key, document.document_element().child_value("UploadId")};
+    MultipartUpload upload{descriptor.key, document.document_element().child_value("UploadId")};
     replace_record(format_staging_key(staging_name), encode_record(upload));  // Precedes every part.
     return upload;
   }
 
-  // A conflict may be with another gateway's completion of this upload, which an abort would undo. So it is
-  // final only after the time that a completion may take.
-  S3Response complete_upload(const Receipt& receipt) {
-    const std::string body = format_completion_body(receipt);
-    const S3Request request{.method = "POST",
-                            .key = receipt.upload.key,
-                            .query = {{"uploadId", receipt.upload.upload_id}},
-                            .headers = {{"content-type", "application/xml"}, {"if-none-match", "*"}},
-                            .body = as_bytes(body),
-                            .stall_timeout = compute_completion_timeout(receipt)};
-    const auto deadline = std::chrono::steady_clock::now() + request.stall_timeout;
-    while (true) {
-      S3Response response = client_.send_request(request);  // It waits between its attempts.
-      if (response.error_code != kConflictCode || std::chrono::steady_clock::now() > deadline)
-        return response;
+  // Cloudflare R2 rejects unequal parts, but only when the whole object has been uploaded. So the first large
+  // upload of a process is preceded by the smallest one that shows this.
+  bool needs_equal_parts() {
+    const std::scoped_lock lock(part_probe_mutex_);
+    if (needs_equal_parts_) return *needs_equal_parts_;
+    const std::string key = fmt::format("probes/{}+parts/object", part_probe_name_);
+    discard_staging(part_probe_name_);  // An earlier attempt may have failed.
+    UploadReceipt receipt{begin_upload(part_probe_name_, {key}, kPartChecksumHeaders)};
+    const Bytes zeros(kSmallestServicePartBytes + 1);
+    for (const std::size_t size_bytes : {zeros.size(), zeros.size() - 1, std::size_t{1}}) {
+      const std::size_t number = receipt.parts.size() + 1;
+      receipt.parts[number] = upload_part(client_, receipt.upload, number, ByteView(zeros).first(size_bytes));
     }
+    const S3Response response = complete_upload(client_, receipt);
+    discard_staging(part_probe_name_);
+    remove_object(key);
+    if (!is_completion_rejected(response)) response.check_success();
+    return needs_equal_parts_.emplace(are_parts_rejected(response));
+  }
+
+  // expose_object() returns no cause. So the next staging of that key fails with it, and a problem names it.
+  void report_part_rejection(const std::string& key) {
+    const std::scoped_lock lock(mutex_);
+    if (const auto rejection = part_rejections_.extract(key)) rejection.mapped().check_success();
   }
 
   // Repeats a denied completion, whose upload is aborted, so that no object is staged in vain.
   void check_completion_is_allowed(const std::string& key) {
     std::unique_lock lock(mutex_);
     if (!denied_receipts_.contains(key)) return;
-    const Receipt receipt = denied_receipts_.at(key);
+    const UploadReceipt receipt = denied_receipts_.at(key);
     lock.unlock();
-    if (const S3Response response = complete_upload(receipt); response.is_denied()) response.check_success();
+    if (const S3Response response = complete_upload(client_, receipt); response.is_denied()) response.check_success();
     lock.lock();
     denied_receipts_.erase(key);
   }
@@ -356,6 +270,7 @@ class S3Store final : public ObjectStore {
   // For a bucket whose policy forbids copies, or a server without UploadPartCopy.
   StagedObject download_and_upload(const std::string& key, std::uint64_t size_bytes, ObjectWriter& writer) {
     const std::uint64_t part_bytes = compute_part_bytes(size_bytes);
+    writer.set_final_size(size_bytes);
     job_pool_.run_jobs(
         divide_rounding_up(size_bytes, part_bytes), kMaximumPrefetchedChunks, [&](std::size_t index) {
           const Buffer part = Buffer::allocate(std::min(part_bytes, size_bytes - index * part_bytes));
@@ -423,7 +338,11 @@ class S3Store final : public ObjectStore {
   std::mutex mutex_;
   std::set<std::string> completed_staging_names_;  // Until they are discarded. They have no upload to abort.
   std::set<std::string> occupied_keys_;  // They had other content when an upload was to be completed.
-  std::map<std::string, Receipt> denied_receipts_;  // By key.
+  std::map<std::string, UploadReceipt> denied_receipts_;  // By key.
+  std::map<std::string, S3Response> part_rejections_;  // By key.
+  std::mutex part_probe_mutex_;
+  const std::string part_probe_name_ = create_staging_name();
+  std::optional<bool> needs_equal_parts_;
   WorkerPool job_pool_{"obt-s3", kMaximumJobThreads};
 };
 
