@@ -109,7 +109,7 @@ def preload_library(tmp_path_factory):
     path = tmp_path_factory.mktemp("preload") / "disk_faults.so"
     sources = [
         Path(__file__).with_name(name)
-        for name in ("unreadable_blocks.cpp", "small_disk.cpp", "sync_trace.cpp")
+        for name in ("unreadable_blocks.cpp", "small_disk.cpp", "sync_trace.cpp", "missing_flock.cpp")
     ]
     subprocess.run(["g++", "-std=c++20", "-shared", "-fPIC", "-o", path, *sources], check=True)
     return path

@@ -16,7 +16,14 @@ from lab_support import find_free_port, wait_until
 
 BUCKET = "test-bucket"
 # The tests must not call the credential services of the machine that runs them.
-INHERITED_CREDENTIAL_PREFIXES = ("AWS_CONTAINER_", "AWS_EC2_", "AWS_ENDPOINT_", "AWS_PROFILE", "AWS_ROLE_", "AWS_WEB_")
+INHERITED_CREDENTIAL_PREFIXES = (
+    "AWS_CONTAINER_",
+    "AWS_EC2_",
+    "AWS_ENDPOINT_",
+    "AWS_PROFILE",
+    "AWS_ROLE_",
+    "AWS_WEB_",
+)
 
 
 def format_archive_settings(port, scheme="http"):

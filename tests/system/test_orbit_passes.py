@@ -119,8 +119,37 @@ def test_every_format_gives_the_same_passes(run_passes):
         ",".join(OMM) + "\r\n" + ",".join(map(str, OMM.values())),
     ):
         assert run_passes(text).stdout == expected
-    assert run_passes(format_tle("Z9999"), "--map", "339999=n1").stdout == expected
+    for written_number, mapped_number in [("Z9999", "339999"), ("Z9999", "Z9999"), ("07530", "07530")]:
+        assert run_passes(format_tle(written_number), "--map", f"{mapped_number}=n1").stdout == expected
     assert run_passes(json.dumps(OMM | {"OBJECT_NAME": "X"}), "--map", "100123456=n1").stdout == expected
+
+
+def test_satellite_with_two_catalog_numbers_is_named(run_passes):
+    temporary_elements = "n1\n" + format_tle("72001")
+    assert "40123 and 72001" in run_passes(temporary_elements + "n1\n" + format_tle()).stderr
+    assert "two nodes" not in run_passes(temporary_elements + "n1\n" + format_tle(anomaly=90)).stderr
+
+
+@pytest.mark.parametrize(
+    ("row", "expected_text"),
+    [
+        ("a,NaN,0", "'NaN' is not an angle"),
+        ("a,n/a,0", "'n/a' is not an angle"),
+        (",deg,deg", "row of units"),
+    ],
+)
+def test_row_without_a_position_is_explained(run_passes, tmp_path, row, expected_text):
+    (tmp_path / "stations.csv").write_text(f"station,latitude,longitude\n{row}\nb,1,2\n")
+    assert expected_text in run_passes(format_tle(), expected_status=1).stderr
+
+
+def test_forecast_rejects_a_demand_table_without_rows(run_passes, tmp_path):
+    (tmp_path / "plan.csv").write_text(run_passes(format_tle()).stdout)
+    (tmp_path / "demand.csv").write_text("node,first_push,push_interval,push_bytes,pull_per_day\n")
+    result = run_obt(
+        "plan", "forecast", "plan.csv", "--demand", "demand.csv", cwd=tmp_path, expected_status=1
+    )
+    assert "demand.csv has no row" in result.stderr
 
 
 def test_each_time_uses_the_nearest_epoch(run_passes):

@@ -25,11 +25,14 @@ class RoleSetup:
         self.cluster.cluster_file.write_text(text.replace(f':{minio.port}"', f':{store.server_port}"'))
         session = send_signed_request(minio, "POST", "", "Action=AssumeRole&Version=2011-06-15", "sts")
         self.session = {
-            name: session.findtext(f".//{{*}}{name}") for name in ("AccessKeyId", "SecretAccessKey", "SessionToken")
+            name: session.findtext(f".//{{*}}{name}")
+            for name in ("AccessKeyId", "SecretAccessKey", "SessionToken")
         }
         self.directory, self.monkeypatch = directory, monkeypatch
         self.url = f"http://127.0.0.1:{service.server_port}"
-        self.keys = f"aws_access_key_id = obt-test\naws_secret_access_key = {os.environ['MINIO_ROOT_PASSWORD']}\n"
+        self.keys = (
+            f"aws_access_key_id = obt-test\naws_secret_access_key = {os.environ['MINIO_ROOT_PASSWORD']}\n"
+        )
         self.token_path = directory / "token"
         self.token_path.write_text("first+token\n")
         self.lifetime_s = 3600
@@ -52,7 +55,9 @@ class RoleSetup:
             self.monkeypatch.setenv(name, str(value))
 
     def set_environment_keys(self):
-        self.set_variables(AWS_ACCESS_KEY_ID="obt-test", AWS_SECRET_ACCESS_KEY=os.environ["MINIO_ROOT_PASSWORD"])
+        self.set_variables(
+            AWS_ACCESS_KEY_ID="obt-test", AWS_SECRET_ACCESS_KEY=os.environ["MINIO_ROOT_PASSWORD"]
+        )
 
     def write_config(self, text):
         (self.directory / "config").write_text(text)
@@ -60,19 +65,30 @@ class RoleSetup:
     def answer_request(self, request, body):
         parameters = dict(urllib.parse.parse_qsl(body.decode()))
         self.calls.append(
-            {**parameters, "signer": self.get_signer(request), "authorization": request.headers["authorization"]}
+            {
+                **parameters,
+                "signer": self.get_signer(request),
+                "authorization": request.headers["authorization"],
+            }
         )
         if self.errors:
             status, code = self.errors.pop(0)
-            return request.create_response(status, f"<ErrorResponse><Error><Code>{code}</Code></Error></ErrorResponse>")
+            return request.create_response(
+                status, f"<ErrorResponse><Error><Code>{code}</Code></Error></ErrorResponse>"
+            )
         expiration = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=self.lifetime_s)
         fields = self.session | {"Expiration": expiration.isoformat()}
         if request.command == "POST":
             elements = "".join(f"<{name}>{value}</{name}>" for name, value in fields.items())
-            return request.create_response(200, f"<R><Result><Credentials>{elements}</Credentials></Result></R>")
+            return request.create_response(
+                200, f"<R><Result><Credentials>{elements}</Credentials></Result></R>"
+            )
         if (request.command, request.path) == ("PUT", "/latest/api/token"):
             return request.create_response(200, "session-token")
-        if request.path.startswith("/latest/") and request.headers["x-aws-ec2-metadata-token"] != "session-token":
+        if (
+            request.path.startswith("/latest/")
+            and request.headers["x-aws-ec2-metadata-token"] != "session-token"
+        ):
             return request.create_response(401, "")
         if request.path == ROLE_PATH:
             return request.create_response(200, "archive\n")
@@ -162,7 +178,9 @@ def test_unusable_settings_are_named_and_select_no_other_identity(roles):
 @pytest.mark.parametrize("source", ["environment", "profile"])
 def test_web_identity_is_renewed_with_the_rotated_token(roles, source):
     if source == "profile":
-        roles.write_config(f"[default]\nrole_arn = {ROLE_ARN}\nweb_identity_token_file = {roles.token_path}\n")
+        roles.write_config(
+            f"[default]\nrole_arn = {ROLE_ARN}\nweb_identity_token_file = {roles.token_path}\n"
+        )
     else:
         roles.set_variables(AWS_ROLE_ARN=ROLE_ARN, AWS_WEB_IDENTITY_TOKEN_FILE=roles.token_path)
     roles.lifetime_s = 2

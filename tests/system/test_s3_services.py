@@ -71,7 +71,9 @@ def test_store_that_needs_equal_parts_gets_each_object_once(proxy, cluster, tmp_
 
     proxy.intercept_request = require_equal_parts
     cluster.start_nodes(*cluster.nodes)
-    transfer = push_path(cluster, write_checkpoint(tmp_path / "model.safetensors", 10, 3_000_000), "--timeout", 60)
+    transfer = push_path(
+        cluster, write_checkpoint(tmp_path / "model.safetensors", 10, 3_000_000), "--timeout", 60
+    )
     assert transfer["payload_bytes"] < transfer["size_bytes"]
     assert cluster.run_json("archive-1", "verify")["verified_count"] == 1
     shard = write_random_file(tmp_path / "shard", 20_000_000)
@@ -85,7 +87,9 @@ def test_store_that_needs_equal_parts_gets_each_object_once(proxy, cluster, tmp_
 
 def test_problem_names_the_rejection_of_parts(proxy, cluster):
     def reject_parts(request, body):
-        is_completion = request.command == "POST" and "/objects/" in request.path and "uploadId" in request.path
+        is_completion = (
+            request.command == "POST" and "/objects/" in request.path and "uploadId" in request.path
+        )
         return create_error(request, 400, "InvalidPart") if is_completion else None
 
     proxy.intercept_request = reject_parts
@@ -114,7 +118,9 @@ def require_other_region(request, body):
     return create_error(request, 400, "AuthorizationHeaderMalformed", "<Region>eu-north-1</Region>")
 
 
-@pytest.mark.parametrize("intercept_request", [return_version_ids_without_versions, reject_quoted_etags, require_other_region])
+@pytest.mark.parametrize(
+    "intercept_request", [return_version_ids_without_versions, reject_quoted_etags, require_other_region]
+)
 def test_fleet_works_under_the_rule_of_another_service(proxy, cluster, tmp_path, intercept_request):
     proxy.intercept_request = intercept_request
     cluster.run_tool("archive", "format")
@@ -139,7 +145,8 @@ def test_object_lock_leaves_deleted_keys_deleted(minio, tmp_path):
     cluster = ArchiveCluster(tmp_path, minio)
     send_signed_request(minio, "PUT", "locked-bucket", header="x-amz-bucket-object-lock-enabled: true")
     rule = "<Rule><DefaultRetention><Mode>GOVERNANCE</Mode><Days>1</Days></DefaultRetention></Rule>"
-    body = f"<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled>{rule}</ObjectLockConfiguration>"
+    rule = f"<ObjectLockEnabled>Enabled</ObjectLockEnabled>{rule}"
+    body = f"<ObjectLockConfiguration>{rule}</ObjectLockConfiguration>"
     send_signed_request(minio, "PUT", "locked-bucket?object-lock=", body)
     cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace(BUCKET, "locked-bucket"))
     cluster.format_store()
@@ -184,7 +191,9 @@ def test_errors_name_the_remedy_for_a_wrong_endpoint(proxy, cluster):
     proxy.intercept_request = reject_any_etag
     assert "rejects If-Match" in read_error()
     proxy.intercept_request = lambda request, body: None
-    cluster.cluster_file.write_text(re.sub('(endpoint = ".*)"', rf'\1/{BUCKET}"', cluster.cluster_file.read_text()))
+    cluster.cluster_file.write_text(
+        re.sub('(endpoint = ".*)"', rf'\1/{BUCKET}"', cluster.cluster_file.read_text())
+    )
     assert "endpoint already names a bucket" in read_error()
 
 

@@ -1,5 +1,7 @@
 """The start-up test, against MinIO behind a proxy that removes one guarantee."""
 
+import base64
+import hashlib
 import re
 
 import pytest
@@ -43,7 +45,11 @@ def drop_metadata(request, body):
         response = request.forward_request(body)
         is_repeated = request.path in request.server.completed_paths
         request.server.completed_paths.add(request.path)
-        return request.create_response(404, "<Error><Code>NoSuchUpload</Code></Error>") if is_repeated else response
+        return (
+            request.create_response(404, "<Error><Code>NoSuchUpload</Code></Error>")
+            if is_repeated
+            else response
+        )
     status, headers, content = request.forward_request(body)
     return status, [header for header in headers if not re.match("x-amz-meta", header[0], re.I)], content
 
@@ -74,18 +80,26 @@ def test_format_and_gateway_name_what_the_store_lacks(minio, tmp_path, defect, i
     cluster.run_tool("archive", "format")  # The keys that the failed tests have left do not fail it.
 
 
-def test_bodies_are_signed_for_a_store_without_crc32c(minio, tmp_path):
+@pytest.mark.parametrize("verifies_crc32c", [True, False])
+def test_uploads_have_content_md5_only_if_the_store_ignores_crc32c(minio, tmp_path, verifies_crc32c):
     cluster = ArchiveCluster(tmp_path, minio)
-    body_hashes = []
+    md5_headers = []
 
-    def drop_checksum_header(request, body):
-        body_hashes.append(request.headers["x-amz-content-sha256"])
-        status, headers, content = request.forward_request(body)
-        return status, [header for header in headers if "checksum" not in header[0].lower()], content
+    def intercept_request(request, body):
+        if "/objects/" in request.path and "partNumber" in request.path:
+            md5_headers.append(request.headers["content-md5"])
+        ignores_crc32c = (
+            not verifies_crc32c and body == b"modified" and "x-amz-checksum-crc32c" in request.headers
+        )
+        return create_success(request) if ignores_crc32c else None
 
     with FaultyProxy(minio.port, [None]) as proxy:
-        proxy.intercept_request = drop_checksum_header
+        proxy.intercept_request = intercept_request
         text = cluster.cluster_file.read_text()
         cluster.cluster_file.write_text(text.replace(f':{minio.port}"', f':{proxy.server_port}"'))
-        cluster.run_tool("archive", "format")
-    assert body_hashes and "UNSIGNED-PAYLOAD" not in body_hashes
+        try:
+            cluster.start_nodes(*cluster.nodes)
+            cluster.publish_file("a")
+        finally:
+            cluster.kill_nodes(*cluster.processes)
+    assert md5_headers == [None if verifies_crc32c else base64.b64encode(hashlib.md5(b"a").digest()).decode()]

@@ -8,22 +8,26 @@ namespace {
 constexpr std::string_view kProbeContent = "probe";
 constexpr std::string_view kOtherContent = "other";
 
-void require_behavior(bool is_correct, const ObjectStore& store, const std::string& key, std::string_view defect) {
+void require_behavior(bool is_correct, const ObjectStore& store, const std::string& key,
+                      std::string_view defect) {
   if (is_correct) return;
-  throw Error(ErrorCode::kInvalidArgument, "the store {}, as {} shows, so publication in it would not be safe",
-              defect, store.format_location(key));
+  throw Error(ErrorCode::kInvalidArgument,
+              "the store {}, as {} shows, so publication in it would not be safe", defect,
+              store.format_location(key));
 }
 
 // Two gateways could publish different files under one sequence number in a store that overwrites records.
 void check_records(ObjectStore& store, const std::string& key) {
   store.create_record(key, as_bytes(kOtherContent));
-  require_behavior(!store.create_record(key, as_bytes("second")), store, key, "ignores If-None-Match on PutObject");
+  require_behavior(!store.create_record(key, as_bytes("second")), store, key,
+                   "ignores If-None-Match on PutObject");
   if (!store.is_remote()) return store.remove_record(key);
   store.replace_record(key, as_bytes(kProbeContent));
   require_behavior(as_text(store.read_record(key).value_or(Bytes())) == kProbeContent, store, key,
                    "does not return the last write");
   const Path path = key;
-  require_behavior(std::ranges::count(store.list_prefixed_children(path.parent_path(), path.filename()), path.filename().string()) > 0,
+  require_behavior(std::ranges::count(store.list_prefixed_children(path.parent_path(), path.filename()),
+                                      path.filename().string()) > 0,
                    store, key, "omits a new key from its listings");
   store.remove_record(key);
   require_behavior(!store.read_record(key), store, key, "returns a deleted key");
@@ -49,9 +53,11 @@ void check_upload(ObjectStore& store, const std::string& key) {
                    "ignores If-None-Match on CompleteMultipartUpload");
   Bytes bytes(kProbeContent.size() - 1);
   store.read_range(key, 1, bytes);
-  require_behavior(as_text(bytes) == kProbeContent.substr(1), store, key, "returns other bytes than were uploaded");
+  require_behavior(as_text(bytes) == kProbeContent.substr(1), store, key,
+                   "returns other bytes than were uploaded");
   // A gateway that takes over a publication learns in this way that the object is visible.
-  require_behavior(store.expose_object(first, StagingOrigin::kUnknown), store, key, "drops x-amz-meta-sha256");
+  require_behavior(store.expose_object(first, StagingOrigin::kUnknown), store, key,
+                   "drops x-amz-meta-sha256");
   for (const StagedObject* object : {&first, &second}) store.discard_staging(object->staging_name);
   store.remove_object(key);
 }
@@ -61,7 +67,8 @@ void check_abort(ObjectStore& store, const std::string& key) {
   store.remove_object(key);
   const StagedObject object = stage_probe(store, key, kProbeContent);
   store.discard_staging(object.staging_name);
-  require_behavior(!store.expose_object(object, StagingOrigin::kUnknown), store, key, "completes an aborted upload");
+  require_behavior(!store.expose_object(object, StagingOrigin::kUnknown), store, key,
+                   "completes an aborted upload");
 }
 
 void check_corrupt_write(ObjectStore& store, const std::string& key) {
@@ -80,7 +87,7 @@ void check_store(ObjectStore& store, const std::string& gateway_name) {
   check_records(store, key);
   store.run_jobs(std::to_array<BlockingJob>({[&] { check_upload(store, key + "+upload/object"); },
                                              [&] { check_abort(store, key + "+abort/object"); },
-[&] { check_corrupt_write(store, key + "+checksum"); }}));
+                                             [&] { check_corrupt_write(store, key + "+checksum"); }}));
 }
 
 void check_free_space(ObjectStore& store, const std::string& gateway_name) {

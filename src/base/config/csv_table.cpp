@@ -244,8 +244,12 @@ std::string_view CsvRow::get_text(std::string_view column) const {
 
 std::string_view CsvRow::get_required_text(std::string_view column) const {
   const std::string_view text = get_text(column);
-  if (text.empty()) throw Error(ErrorCode::kInvalidArgument, "column {} is empty", column);
-  return text;
+  if (!text.empty()) return text;
+  const bool has_digits = std::ranges::any_of(
+      fields_, [](const std::string& field) { return field.find_first_of("0123456789") != field.npos; });
+  throw Error(
+      ErrorCode::kInvalidArgument, "column {} is empty{}", column,
+      has_digits ? "" : "; if this is a row of units, delete it, and check that they are the columns' units");
 }
 
 double CsvRow::get_number(std::string_view column) const {

@@ -37,7 +37,18 @@ class DownloadDirectory {
     }
     if (struct stat status{}; !is_new && (lstat(path_.c_str(), &status) != 0 || status.st_uid != geteuid()))
       throw Error(ErrorCode::kAlreadyExists, "{} belongs to another user: delete it first", path_.string());
-    lock_.emplace(acquire_lock_file(path_ / "lock"));
+    try {
+      lock_.emplace(acquire_lock_file(path_ / "lock"));
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kIo) throw;
+      // Some Lustre mounts have no flock(). A directory of this process needs none, but cannot be resumed.
+      std::error_code ignored_error;
+      if (is_new) std::filesystem::remove_all(path_, ignored_error);
+      std::string private_path = path_.string() + "-XXXXXX";
+      if (mkdtemp(private_path.data()) == nullptr) throw;
+      path_ = private_path;
+      return;
+    }
     for (const auto& entry : std::filesystem::directory_iterator(path_)) {
       const Path name = entry.path().filename();
       if (name != "lock" && name != sha256)
@@ -51,6 +62,7 @@ class DownloadDirectory {
     interrupts_.unblock_signals();
   }
 
+  bool is_resumable() const { return lock_.has_value(); }
   void keep_contents() { is_kept_ = true; }
   Path get_path() const { return path_; }
   bool is_interrupted() const { return interrupts_.wait_for_signal(0s); }
@@ -132,7 +144,8 @@ void complete_file(ApiClient& client, const Json& transfer, DownloadDirectory& s
     download.fetch_remainder([&](ByteView bytes) { file->write_at(download.get_offset(), bytes); },
                              [&] { return staging.is_interrupted(); });
   } catch (const Error& error) {
-    if (download.get_offset() == 0 || error.get_code() == ErrorCode::kNotFound) throw;
+    if (download.get_offset() == 0 || error.get_code() == ErrorCode::kNotFound || !staging.is_resumable())
+      throw;
     staging.keep_contents();
     fmt::print(stderr, "obt: run the command again to resume the download in {}\n",
                staging.get_path().string());

@@ -8,13 +8,18 @@
 namespace obt {
 namespace {
 
+bool has_catalog_number(const Satellite& satellite, std::string_view text) try {
+  return satellite.element_sets.front().catalog_number == parse_alpha_5_number(text);
+} catch (const Error&) {
+  return false;
+}
+
 void rename_satellites(std::vector<Satellite>& satellites, const std::vector<std::string>& mappings) {
   for (const std::string& mapping : mappings) {
     const NameMapping names = parse_name_mapping(mapping);
     const auto satellite = std::ranges::find_if(satellites, [&](const Satellite& candidate) {
-      const std::optional<std::uint32_t> number = candidate.element_sets.front().catalog_number;
       return to_lower_case(candidate.name) == to_lower_case(names.old_name) ||
-             (number && std::to_string(*number) == names.old_name);
+             has_catalog_number(candidate, names.old_name);
     });
     if (satellite == satellites.end())
       throw UsageError(fmt::format("--map: no object has the name or catalog number '{}'", names.old_name));
@@ -40,8 +45,8 @@ TimeInterval OrbitArguments::parse_period() const {
   return {start_time, start_time + parse_option("--duration", duration, parse_duration)};
 }
 
-std::vector<Satellite> OrbitArguments::read_satellites() const {
-  std::vector<Satellite> satellites = read_orbit_file(orbits_path);
+std::vector<Satellite> OrbitArguments::read_satellites(std::vector<std::string>* warnings) const {
+  std::vector<Satellite> satellites = read_orbit_file(orbits_path, warnings);
   rename_satellites(satellites, mappings);
   std::set<std::string> names;
   for (const Satellite& satellite : satellites) {

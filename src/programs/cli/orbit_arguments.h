@@ -15,7 +15,8 @@ struct OrbitArguments {
 
   void add_options(Command& command);
   TimeInterval parse_period() const;
-  std::vector<Satellite> read_satellites() const;  // With unique names, after --map.
+  std::vector<Satellite> read_satellites(
+      std::vector<std::string>* warnings = nullptr) const;  // With unique names, after --map.
 };
 
 }  // namespace obt

@@ -88,6 +88,8 @@ std::vector<NodeDemand> select_demands(const Path& demand_path, const SelectedPl
   if (!demand_path.empty()) {
     for (const NodeDemand& demand : read_demand_table(demand_path, validate_node))
       rows[to_lower_case(demand.node)] = demand;
+    if (rows.empty())
+      throw Error(ErrorCode::kInvalidArgument, "{} has no row for a node", demand_path.string());
   }
   std::vector<NodeDemand> demands;
   for (const NodeConfig& node : plan.cluster.nodes) {

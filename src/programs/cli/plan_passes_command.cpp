@@ -22,8 +22,8 @@ ExitStatus run_plan_passes(const PassesArguments& arguments, const GlobalOptions
       .rates = parse_option("--downlink-mbps", arguments.downlink_mbps, parse_range_rates),
       .uplink = parse_option("--uplink-mbps", arguments.uplink_mbps, parse_mbps),
       .minimum_duration = parse_option("--minimum-duration", arguments.minimum_duration, parse_duration)};
-  const std::vector<Satellite> satellites = arguments.read_satellites();
   std::vector<std::string> warnings;
+  const std::vector<Satellite> satellites = arguments.read_satellites(&warnings);
   const std::vector<Station> stations =
       read_station_table(arguments.stations_path, StationColumns::kSite, {}, &warnings);
   PassNames names{.stations = index_station_names(stations)};

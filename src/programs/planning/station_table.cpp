@@ -35,7 +35,7 @@ double parse_angle(std::string_view field, std::string_view hemispheres) {
   const std::vector<std::string> terms{std::istream_iterator<std::string>(stream), {}};
   const bool has_two_signs = hemisphere_index != hemispheres.npos && text.find('-') != text.npos;
   const auto has_fraction = [](const std::string& term) { return term.find('.') != term.npos; };
-  if (terms.empty() || terms.size() > 3 || has_two_signs ||
+  if (text.find_first_of("0123456789") == text.npos || terms.size() > 3 || has_two_signs ||
       std::any_of(terms.begin(), terms.end() - 1, has_fraction))
     throw Error(ErrorCode::kInvalidArgument, "'{}' is not an angle, such as -25.9 or 25 54 00 S", field);
   double degrees = std::abs(parse_number(terms[0]));

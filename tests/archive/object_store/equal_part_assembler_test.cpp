@@ -15,7 +15,8 @@ TEST(EqualPartAssemblerTest, EmitsEachPartOnceForWritesOfAnySizeAndOrder) {
     const Bytes content = random.draw_bytes(1 + seed % 100);
     std::multimap<std::uint64_t, Range> ranges;  // By a random rank.
     for (std::uint64_t offset = 0; offset < content.size();) {
-      const std::uint64_t end = std::min<std::uint64_t>(offset + 1 + random.draw_value<std::uint64_t>() % 40, content.size());
+      const std::uint64_t end =
+          std::min<std::uint64_t>(offset + 1 + random.draw_value<std::uint64_t>() % 40, content.size());
       ranges.emplace(random.draw_value<std::uint64_t>(), Range{std::exchange(offset, end), end});
     }
     std::map<std::size_t, Bytes> parts;

@@ -4,24 +4,26 @@
 #include <gmock/gmock.h>
 
 #include "archive/publication/archive.h"
-#include "archive/publication/minio_server.h"
+#include "archive/publication/s3_server.h"
 #include "base/platform/posix_file_system.h"
 #include "base/simulation/seeded_random.h"
 
 namespace obt {
 
-enum class Backend { kDirectory, kS3 };
+enum class Backend { kDirectory, kS3, kSeaweedFs };
 
 inline std::string format_backend_name(const testing::TestParamInfo<Backend>& parameter) {
-  return parameter.param == Backend::kS3 ? "S3" : "Directory";
+  return std::array{"Directory", "S3", "SeaweedFs"}.at(static_cast<std::size_t>(parameter.param));
 }
 
 class BackendTest : public testing::TestWithParam<Backend> {
  protected:
   void SetUp() override {
-    if (GetParam() != Backend::kS3) return;
-    if (MinioServer::should_skip_tests()) GTEST_SKIP() << kMinioSkipMessage;
-    config = server.emplace().get_config();
+    if (GetParam() == Backend::kDirectory) return;
+    const S3Program program = GetParam() == Backend::kS3 ? S3Program::kMinio : S3Program::kSeaweedFs;
+    if (S3Server::should_skip_tests(program))
+      GTEST_SKIP() << "this test needs " << get_executable_name(program) << " on PATH";
+    config = server.emplace(program).get_config();
   }
 
   std::unique_ptr<Archive> open_gateway(const std::string& name) {
@@ -31,7 +33,7 @@ class BackendTest : public testing::TestWithParam<Backend> {
   TemporaryDirectory directory;
   PosixFileSystem file_system;
   SeededRandom random{1};
-  std::optional<MinioServer> server;
+  std::optional<S3Server> server;
   ArchiveConfig config{directory.get_path() / "archive"};
 };
 

@@ -2,6 +2,7 @@
 #include <future>
 
 #include "archive/object_store/record_format.h"
+#include "archive/object_store/store_check.h"
 #include "archive/publication/backend_test.h"
 #include "archive/publication/staging_cleaner.h"
 #include "base/simulation/simulated_event_loop.h"
@@ -32,6 +33,12 @@ class ObjectStoreTest : public BackendTest {
     return writer->finish_object();
   }
 };
+
+TEST_P(ObjectStoreTest, PassesTheStartUpTestAndKeepsNoStaging) {
+  const auto store = open_store("a");
+  EXPECT_NO_THROW(check_store(*store, "a"));
+  EXPECT_THAT(store->list_children(kStagingKey), IsEmpty());
+}
 
 TEST_P(ObjectStoreTest, CreatesReplacesAndRemovesRecords) {
   const auto store = open_store("a");
@@ -84,7 +91,10 @@ TEST_P(ObjectStoreTest, ShowsAnObjectOnlyOnceAnyGatewayExposesIt) {
     SCOPED_TRACE(size);
     const Bytes bytes = random.draw_bytes(size);
     const StagedObject object = stage_object(*first, kKey, bytes);
-    EXPECT_THAT(second->list_children("objects/sat/stream"), IsEmpty());
+    // SeaweedFS lists the emptied prefix of the previous iteration's object for a while.
+    const bool has_stale_prefix = GetParam() == Backend::kSeaweedFs && size > 0;
+    EXPECT_THAT(second->list_children(has_stale_prefix ? Path(kKey).parent_path() : "objects/sat/stream"),
+                IsEmpty());
     EXPECT_TRUE(second->expose_object(object, StagingOrigin::kUnknown));
     EXPECT_TRUE(first->expose_object(object, StagingOrigin::kThisProcess));
     first->discard_staging(object.staging_name);
@@ -163,7 +173,8 @@ TEST_P(ObjectStoreTest, DiscardsStagingOfAnEarlierProcessAtOnceAndOfOthersLater)
   EXPECT_FALSE(find_object(*store, {kKey}));
 }
 
-INSTANTIATE_TEST_SUITE_P(Backends, ObjectStoreTest, testing::Values(Backend::kDirectory, Backend::kS3),
+INSTANTIATE_TEST_SUITE_P(Backends, ObjectStoreTest,
+                         testing::Values(Backend::kDirectory, Backend::kS3, Backend::kSeaweedFs),
                          format_backend_name);
 
 TEST(RecordFormatTest, RejectsEveryChangedByteAndEveryTruncation) {

@@ -77,18 +77,19 @@ INSTANTIATE_TEST_SUITE_P(Backends, S3StoreTest, testing::Values(Backend::kS3), f
 // These functions only parse the URL.
 TEST(S3EndpointTest, RecognizesAmazonAndItsRegion) {
   setenv("AWS_REGION", "configured", 1);
-  for (const auto& [host, region] : std::map<std::string, std::string>{
-           {"s3.us-west-2.amazonaws.com", "us-west-2"},
-           {"S3.DualStack.eu-central-1.amazonaws.com:443/", "eu-central-1"},
-           {"s3-fips.us-gov-east-1.amazonaws.com", "us-gov-east-1"},
-           {"s3-ap-southeast-2.amazonaws.com", "ap-southeast-2"},
-           {"bucket.vpce-1a2b.s3.us-east-2.vpce.amazonaws.com", "us-east-2"},
-           {"s3.cn-north-1.amazonaws.com.cn", "cn-north-1"},
-           {"s3.amazonaws.com", "configured"}}) {
+  for (const auto& [host, region] :
+       std::map<std::string, std::string>{{"s3.us-west-2.amazonaws.com", "us-west-2"},
+                                          {"S3.DualStack.eu-central-1.amazonaws.com:443/", "eu-central-1"},
+                                          {"s3-fips.us-gov-east-1.amazonaws.com", "us-gov-east-1"},
+                                          {"s3-ap-southeast-2.amazonaws.com", "ap-southeast-2"},
+                                          {"bucket.vpce-1a2b.s3.us-east-2.vpce.amazonaws.com", "us-east-2"},
+                                          {"s3.cn-north-1.amazonaws.com.cn", "cn-north-1"},
+                                          {"s3.amazonaws.com", "configured"}}) {
     EXPECT_TRUE(is_amazon_endpoint("https://" + host)) << host;
     EXPECT_EQ(find_aws_region("https://" + host), region);
   }
-  for (const std::string host : {"s3.us-west-2.amazonaws.com.example", "store.example/s3.us-west-2.amazonaws.com"}) {
+  for (const std::string host :
+       {"s3.us-west-2.amazonaws.com.example", "store.example/s3.us-west-2.amazonaws.com"}) {
     EXPECT_FALSE(is_amazon_endpoint("https://" + host)) << host;
     EXPECT_EQ(find_aws_region("https://" + host), "configured");
   }

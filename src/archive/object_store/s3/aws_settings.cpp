@@ -57,7 +57,8 @@ bool is_amazon_endpoint(const std::string& endpoint) {
 std::string find_aws_region(const std::string& endpoint) {
   // A regional endpoint accepts no other region.
   const std::string url = to_lower_case(endpoint);
-  if (std::smatch match; is_amazon_endpoint(url) &&
+  if (std::smatch match;
+      is_amazon_endpoint(url) &&
       std::regex_search(url, match, std::regex(R"([.-]([a-z]{2}(-[a-z]+)+-\d+)(\.vpce)?\.amazonaws\.com)")))
     return match[1];
   std::string region = get_environment_variable("AWS_REGION", get_environment_variable("AWS_DEFAULT_REGION"));

@@ -10,7 +10,8 @@ namespace obt {
 // Thread-safe. If a refresh fails, the previous credentials stay in use and the server judges them.
 class CredentialProvider {
  public:
-  explicit CredentialProvider(std::string store_endpoint);  // Throws kInvalidArgument if no source has credentials.
+  explicit CredentialProvider(
+      std::string store_endpoint);  // Throws kInvalidArgument if no source has credentials.
 
   Credentials get_credentials();  // Blocks only the thread that performs a due refresh.
   // Returns whether get_credentials() now returns other credentials than those that the server rejected.

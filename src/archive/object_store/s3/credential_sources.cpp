@@ -30,8 +30,10 @@ enum class CredentialService { kSts, kMetadata };
 // The credentials are refreshed after half of their remaining lifetime. No error quotes a field's value.
 IssuedCredentials read_credential_fields(const std::string& source_name,
                                          const std::function<std::string(const char*)>& get_field) {
-  IssuedCredentials issued{{get_field("AccessKeyId"), get_field("SecretAccessKey"), get_field("SessionToken")},
-                           kMaximumRefreshDelay, kMinimumRefreshDelay};
+  IssuedCredentials issued{
+      {get_field("AccessKeyId"), get_field("SecretAccessKey"), get_field("SessionToken")},
+      kMaximumRefreshDelay,
+      kMinimumRefreshDelay};
   if (!issued.credentials.is_complete())
     throw Error(ErrorCode::kInvalidArgument, "{} returned no AccessKeyId and SecretAccessKey", source_name);
   if (issued.credentials.session_token.empty()) issued.credentials.session_token = get_field("Token");
@@ -58,7 +60,8 @@ std::string remove_trailing_slashes(const std::string& url) {
 }
 
 // Returns the body of a successful response.
-std::string call_service(CredentialService service, const std::string& source_name, const CurlRequest& request) {
+std::string call_service(CredentialService service, const std::string& source_name,
+                         const CurlRequest& request) {
   const CurlHandle handle = create_curl_handle();
   std::optional<CertificateStore> certificates;
   if (request.url.starts_with("https://")) certificates.emplace(get_environment_variable("AWS_CA_BUNDLE"));
@@ -75,10 +78,12 @@ std::string call_service(CredentialService service, const std::string& source_na
     const pugi::xml_node error = document.select_node("//Error").node();
     const std::string_view code = error.child_value("Code");
     const bool is_throttled = response.status == 429 || code == "Throttling";
-    if ((is_throttled || response.status == 0 || response.status >= 500) && retries.wait_for_retry(is_throttled))
+    if ((is_throttled || response.status == 0 || response.status >= 500) &&
+        retries.wait_for_retry(is_throttled))
       continue;
     throw Error(ErrorCode::kInvalidArgument, "{} failed at {}: {}", source_name, request.url,
-                response.status == 0 ? response.network_error
+                response.status == 0
+                    ? response.network_error
                     : fmt::format("HTTP {} {} {}", response.status, code, error.child_value("Message")));
   }
 }
@@ -88,12 +93,15 @@ IssuedCredentials call_sts(const char* action, RoleRequest role, const Credentia
   const std::string source_name = fmt::format("STS {} for role {}", action, role.parameters.at("RoleArn"));
   role.parameters.insert({{"Action", action}, {"Version", "2011-06-15"}});
   const std::string body = format_url_parameters(role.parameters);
-  CurlRequest request{"POST", remove_trailing_slashes(role.sts_endpoint) + "/",
-                      {{"content-type", "application/x-www-form-urlencoded"}}, as_bytes(body)};
+  CurlRequest request{"POST",
+                      remove_trailing_slashes(role.sts_endpoint) + "/",
+                      {{"content-type", "application/x-www-form-urlencoded"}},
+                      as_bytes(body)};
   if (signing_credentials != nullptr)
     sign_request(request, *signing_credentials, {role.region, "sts", /*signs_body=*/true});
   pugi::xml_document document;
-  if (!document.load_string(call_service(CredentialService::kSts, source_name, request).c_str())) document.reset();
+  if (!document.load_string(call_service(CredentialService::kSts, source_name, request).c_str()))
+    document.reset();
   const pugi::xml_node fields = document.select_node("//Credentials").node();
   return read_credential_fields(source_name, [&](const char* name) { return fields.child_value(name); });
 }
@@ -141,7 +149,8 @@ IssuedCredentials fetch_container_credentials() {
   CurlRequest request{"GET", find_container_credentials_url()};
   if (request.url.empty()) {
     throw Error(ErrorCode::kInvalidArgument,
-                "{} needs AWS_CONTAINER_CREDENTIALS_RELATIVE_URI or AWS_CONTAINER_CREDENTIALS_FULL_URI", source_name);
+                "{} needs AWS_CONTAINER_CREDENTIALS_RELATIVE_URI or AWS_CONTAINER_CREDENTIALS_FULL_URI",
+                source_name);
   }
   const std::string token_path = get_environment_variable("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE");
   const std::string token = token_path.empty() ? get_environment_variable("AWS_CONTAINER_AUTHORIZATION_TOKEN")
@@ -149,7 +158,8 @@ IssuedCredentials fetch_container_credentials() {
   if (token.find_first_of("\r\n") != std::string::npos)
     throw Error(ErrorCode::kInvalidArgument, "the container's authorization token has a line break");
   if (!token.empty()) request.headers["authorization"] = token;
-  return parse_json_credentials(source_name, call_service(CredentialService::kMetadata, source_name, request));
+  return parse_json_credentials(source_name,
+                                call_service(CredentialService::kMetadata, source_name, request));
 }
 
 IssuedCredentials fetch_instance_credentials() {
@@ -164,10 +174,11 @@ IssuedCredentials fetch_instance_credentials() {
   };
   const std::string token =
       fetch_line({"PUT", endpoint + "/latest/api/token", {{"x-aws-ec2-metadata-token-ttl-seconds", "300"}}});
-  CurlRequest request{"GET", endpoint + "/latest/meta-data/iam/security-credentials/",
-                      {{"x-aws-ec2-metadata-token", token}}};
+  CurlRequest request{
+      "GET", endpoint + "/latest/meta-data/iam/security-credentials/", {{"x-aws-ec2-metadata-token", token}}};
   request.url += fetch_line(request);  // The name of the role.
-  return parse_json_credentials(source_name, call_service(CredentialService::kMetadata, source_name, request));
+  return parse_json_credentials(source_name,
+                                call_service(CredentialService::kMetadata, source_name, request));
 }
 
 }  // namespace obt

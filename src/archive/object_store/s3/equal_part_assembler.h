@@ -15,7 +15,8 @@ class EqualPartAssembler {
  public:
   using PartSink = std::function<void(std::size_t part_index, ByteView bytes)>;
 
-  EqualPartAssembler(std::uint64_t part_bytes, PartSink sink) : part_bytes_(part_bytes), sink_(std::move(sink)) {}
+  EqualPartAssembler(std::uint64_t part_bytes, PartSink sink)
+      : part_bytes_(part_bytes), sink_(std::move(sink)) {}
 
   void write_range(std::uint64_t offset, ByteView bytes);  // Thread-safe. Emits the parts that it completes.
   void flush_last_part();                                  // Call it after every byte is written.

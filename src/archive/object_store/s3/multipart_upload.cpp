@@ -37,8 +37,13 @@ std::chrono::seconds compute_completion_timeout(const UploadReceipt& receipt) {
 
 class MultipartWriter final : public ObjectWriter {
  public:
-  MultipartWriter(ObjectStore& store, S3Client& client, StagedObject object, MultipartUpload upload, std::function<bool()> needs_equal_parts)
-      : store_(store), client_(client), object_(std::move(object)), needs_equal_parts_(std::move(needs_equal_parts)), receipt_{std::move(upload)} {}
+  MultipartWriter(ObjectStore& store, S3Client& client, StagedObject object, MultipartUpload upload,
+                  std::function<bool()> needs_equal_parts)
+      : store_(store),
+        client_(client),
+        object_(std::move(object)),
+        needs_equal_parts_(std::move(needs_equal_parts)),
+        receipt_{std::move(upload)} {}
 
   bool link_file(FileSystem& /*file_system*/, const Path& /*path*/) override { return false; }
 
@@ -50,7 +55,8 @@ class MultipartWriter final : public ObjectWriter {
   bool needs_ordered_parts() const override { return assembler_.has_value(); }
 
   void write_part(std::size_t part_index, std::uint64_t offset, ByteView bytes) override {
-    select_part_size(/*has_several_parts=*/offset > 0 || bytes.size() >= kMinimumPartBytes, kUnknownSizePartBytes);
+    select_part_size(/*has_several_parts=*/offset > 0 || bytes.size() >= kMinimumPartBytes,
+                     kUnknownSizePartBytes);
     assembler_ ? assembler_->write_range(offset, bytes) : send_part(part_index, bytes);
   }
 
@@ -104,7 +110,9 @@ class MultipartWriter final : public ObjectWriter {
 
 }  // namespace
 
-std::string format_staging_key(const std::string& staging_name) { return fmt::format("{}/{}", kStagingKey, staging_name); }
+std::string format_staging_key(const std::string& staging_name) {
+  return fmt::format("{}/{}", kStagingKey, staging_name);
+}
 
 S3Request create_part_request(const MultipartUpload& upload, std::size_t part_number) {
   return {"PUT", upload.key, {{"partNumber", std::to_string(part_number)}, {"uploadId", upload.upload_id}}};
@@ -115,7 +123,8 @@ void abort_upload(S3Client& client, const MultipartUpload& upload) {
   if (!response.is_missing()) response.check_success();
 }
 
-UploadedPart upload_part(S3Client& client, const MultipartUpload& upload, std::size_t part_number, ByteView bytes) {
+UploadedPart upload_part(S3Client& client, const MultipartUpload& upload, std::size_t part_number,
+                         ByteView bytes) {
   const std::string checksum = format_s3_checksum(bytes);
   S3Request request = create_part_request(upload, part_number);
   request.headers = {{kChecksumHeader, checksum}};
@@ -125,27 +134,28 @@ UploadedPart upload_part(S3Client& client, const MultipartUpload& upload, std::s
   return {response.headers["etag"], checksum};
 }
 
-  // A conflict may be with another gateway's completion of this upload, which an abort would undo. So it is
-  // final only after the time that a completion may take.
-  S3Response complete_upload(S3Client& client, const UploadReceipt& receipt) {
-    const std::string body = format_completion_body(receipt);
-    const S3Request request{.method = "POST",
-                            .key = receipt.upload.key,
-                            .query = {{"uploadId", receipt.upload.upload_id}},
-                            .headers = {{"content-type", "application/xml"}, {"if-none-match", "*"}},
-                            .body = as_bytes(body),
-                            .stall_timeout = compute_completion_timeout(receipt)};
-    const auto deadline = std::chrono::steady_clock::now() + request.stall_timeout;
-    while (true) {
-      S3Response response = client.send_request(request);  // It waits between its attempts.
-      if (response.error_code != kConflictCode || std::chrono::steady_clock::now() > deadline)
-        return response;
-    }
+// A conflict may be with another gateway's completion of this upload, which an abort would undo. So it is
+// final only after the time that a completion may take.
+S3Response complete_upload(S3Client& client, const UploadReceipt& receipt) {
+  const std::string body = format_completion_body(receipt);
+  const S3Request request{.method = "POST",
+                          .key = receipt.upload.key,
+                          .query = {{"uploadId", receipt.upload.upload_id}},
+                          .headers = {{"content-type", "application/xml"}, {"if-none-match", "*"}},
+                          .body = as_bytes(body),
+                          .stall_timeout = compute_completion_timeout(receipt)};
+  const auto deadline = std::chrono::steady_clock::now() + request.stall_timeout;
+  while (true) {
+    S3Response response = client.send_request(request);  // It waits between its attempts.
+    if (response.error_code != kConflictCode || std::chrono::steady_clock::now() > deadline) return response;
   }
+}
 
-std::unique_ptr<ObjectWriter> create_multipart_writer(ObjectStore& store, S3Client& client, StagedObject object,
-                                                      MultipartUpload upload, std::function<bool()> needs_equal_parts) {
-  return std::make_unique<MultipartWriter>(store, client, std::move(object), std::move(upload), std::move(needs_equal_parts));
+std::unique_ptr<ObjectWriter> create_multipart_writer(ObjectStore& store, S3Client& client,
+                                                      StagedObject object, MultipartUpload upload,
+                                                      std::function<bool()> needs_equal_parts) {
+  return std::make_unique<MultipartWriter>(store, client, std::move(object), std::move(upload),
+                                           std::move(needs_equal_parts));
 }
 
 }  // namespace obt

@@ -31,12 +31,14 @@ struct UploadReceipt {
 
 std::string format_staging_key(const std::string& staging_name);  // Of the record that names the upload.
 S3Request create_part_request(const MultipartUpload& upload, std::size_t part_number);
-UploadedPart upload_part(S3Client& client, const MultipartUpload& upload, std::size_t part_number, ByteView bytes);
+UploadedPart upload_part(S3Client& client, const MultipartUpload& upload, std::size_t part_number,
+                         ByteView bytes);
 S3Response complete_upload(S3Client& client, const UploadReceipt& receipt);  // Only if the key is absent.
 void abort_upload(S3Client& client, const MultipartUpload& upload);
 
 // needs_equal_parts() blocks, and is called only for an object that may have several parts.
-std::unique_ptr<ObjectWriter> create_multipart_writer(ObjectStore& store, S3Client& client, StagedObject object,
-                                                      MultipartUpload upload, std::function<bool()> needs_equal_parts);
+std::unique_ptr<ObjectWriter> create_multipart_writer(ObjectStore& store, S3Client& client,
+                                                      StagedObject object, MultipartUpload upload,
+                                                      std::function<bool()> needs_equal_parts);
 
 }  // namespace obt

@@ -33,7 +33,8 @@ void sign_request(CurlRequest& request, const Credentials& credentials, const Si
   const std::string time = fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(std::time(nullptr)));
   headers["host"] = authority;
   headers["x-amz-date"] = time;
-  headers.emplace("x-amz-content-sha256", options.signs_body ? format_hex(compute_sha256(request.body)) : "UNSIGNED-PAYLOAD");
+  headers.emplace("x-amz-content-sha256",
+                  options.signs_body ? format_hex(compute_sha256(request.body)) : "UNSIGNED-PAYLOAD");
   if (!credentials.session_token.empty()) headers["x-amz-security-token"] = credentials.session_token;
 
   std::string canonical_request = fmt::format("{}\n{}\n{}\n", request.method, path, query);
@@ -41,7 +42,8 @@ void sign_request(CurlRequest& request, const Credentials& credentials, const Si
   const std::string header_names = fmt::to_string(fmt::join(std::views::keys(headers), ";"));
   canonical_request += fmt::format("\n{}\n{}", header_names, headers.at("x-amz-content-sha256"));
 
-  const std::array<std::string, 4> scope{time.substr(0, time.find('T')), options.region, options.service, "aws4_request"};
+  const std::array<std::string, 4> scope{time.substr(0, time.find('T')), options.region, options.service,
+                                         "aws4_request"};
   Sha256Digest key = compute_hmac_sha256(as_bytes("AWS4" + credentials.secret_access_key), scope.front());
   for (const std::string& component : std::span(scope).subspan(1)) key = compute_hmac_sha256(key, component);
   const std::string signed_text = fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", time, fmt::join(scope, "/"),

@@ -10,7 +10,7 @@ namespace obt {
 struct SignatureOptions {
   std::string region;
   std::string service;
-  bool signs_body = false;  // It costs one SHA-256 of the body. Only S3 accepts an unsigned one.
+  bool signs_body = false;  // Only S3 accepts an unsigned one.
 };
 
 // Adds the headers that authenticate the request. Its URL must be canonical: encoded, sorted, and with '=' in

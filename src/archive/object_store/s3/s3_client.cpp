@@ -1,6 +1,7 @@
 #include "archive/object_store/s3/s3_client.h"
 
 #include <endian.h>
+#include <openssl/evp.h>
 #include <sodium/utils.h>
 
 #include <pugixml.hpp>
@@ -9,7 +10,6 @@
 #include "archive/object_store/s3/request_retries.h"
 #include "archive/object_store/s3/request_signature.h"
 #include "base/config/text_values.h"
-#include "format/manifest/hash_chain.h"
 
 namespace obt {
 namespace {
@@ -18,9 +18,23 @@ constexpr std::string_view kScheme = "s3://";
 constexpr int kMaximumSigningChangeCount = 5;
 // It includes name resolution, in which glibc waits 5 s for each of up to three name servers.
 constexpr long kConnectTimeoutSeconds = 20;
+constexpr std::size_t kMd5Bytes = 16;
 constexpr long kUploadBufferBytes = 256 * kKibibyte;
 // A key has at most 1,024 bytes, and the rest is for objects/NODE/STREAM/SEQUENCE/NAME.
 constexpr std::size_t kMaximumPrefixBytes = 360;
+
+std::string encode_header_base64(ByteView bytes) {
+  std::string text(sodium_base64_ENCODED_LEN(bytes.size(), sodium_base64_VARIANT_ORIGINAL), '\0');
+  return sodium_bin2base64(text.data(), text.size(), bytes.data(), bytes.size(),
+                           sodium_base64_VARIANT_ORIGINAL);
+}
+
+// OpenSSL has no MD5 in FIPS mode. The start-up test then requires CRC-32C.
+void add_content_md5(HeaderMap& headers, ByteView body) {
+  std::array<std::uint8_t, kMd5Bytes> digest{};
+  if (EVP_Digest(body.data(), body.size(), digest.data(), nullptr, EVP_md5(), nullptr) == 1)
+    headers.emplace("content-md5", encode_header_base64(digest));
+}
 
 // A proxy may answer with a page of its own and the status 200. The callers of other requests parse a result.
 bool is_object_response(const S3Request& request, const S3Response& response) {
@@ -55,13 +69,14 @@ void parse_response(const S3Request& request, S3Response& response) {
                                           response.bucket_region, error.child_value("Endpoint"));
   } else if (request.key.empty() && response.error_code == "NoSuchKey") {
     response.error_code = "InvalidEndpoint";
-    response.error_message = "the endpoint already names a bucket: remove the bucket's name from its path or host";
+    response.error_message =
+        "the endpoint already names a bucket: remove the bucket's name from its path or host";
   }
 }
 
 bool is_checksum_mismatch(const S3Response& response) {
   return response.error_code == "BadDigest" || response.error_code == "XAmzContentChecksumMismatch" ||
-         response.error_code == "XAmzContentSHA256Mismatch";
+         response.error_code == "InvalidDigest";
 }
 
 // The response to HEAD has no error code.
@@ -78,9 +93,10 @@ bool is_storage_exhausted(const S3Response& response) {
 
 bool is_transient(const S3Response& response) {
   return response.status == 0 || is_throttled(response) ||
-         (response.status >= 500 && response.status != kNotImplemented) || response.error_code == "InternalError" ||
-         response.error_code == "RequestTimeout" ||
-         response.error_code == "ConditionalRequestConflict" || response.error_code == "OperationAborted" || is_checksum_mismatch(response);
+         (response.status >= 500 && response.status != kNotImplemented) ||
+         response.error_code == "InternalError" || response.error_code == "RequestTimeout" ||
+         response.error_code == "ConditionalRequestConflict" || response.error_code == "OperationAborted" ||
+         is_checksum_mismatch(response);
 }
 
 // S3 answers an expired session token with 400, and revoked keys with 403.
@@ -145,16 +161,24 @@ S3Response S3Client::send_request(const S3Request& request) {
 }
 
 void S3Client::check_body_verification(const std::string& key) {
+  const auto is_rejected = [&](HeaderMap headers) {
+    headers["if-none-match"] = "*";
+    const S3Response response =
+        send_with_retries({.method = "PUT", .key = key, .headers = headers, .body = as_bytes("modified")},
+                          /*is_body_corrupt=*/true);
+    if (is_checksum_mismatch(response)) return true;
+    response.check_success();
+    send_request({"DELETE", key}).check_success();
+    return false;
+  };
   const ByteView original = as_bytes("original");
-  S3Request request{.method = "PUT", .key = key,
-                    .headers = {{"if-none-match", "*"}, {kChecksumHeader, format_s3_checksum(original)}},
-                    .body = as_bytes("modified")};
-  if (!is_checksum_supported_) request.headers["x-amz-content-sha256"] = format_hex(compute_sha256(original));
-  const S3Response response = send_with_retries(request, /*is_body_corrupt=*/true);
-  if (response.status == 400) return;
-  response.check_success();
+  is_crc32c_verified_ = is_rejected({{kChecksumHeader, format_s3_checksum(original)}});
+  HeaderMap md5_headers;
+  add_content_md5(md5_headers, original);
+  if (is_crc32c_verified_ || is_rejected(md5_headers)) return;
   throw Error(ErrorCode::kInvalidArgument,
-              "the store does not verify checksums: it accepted a corrupt body for {}, so publication in it would not be safe",
+              "the store does not verify checksums, neither CRC-32C nor Content-MD5: it accepted a corrupt "
+              "body for {}, so publication in it would not be safe",
               format_location(key));
 }
 
@@ -178,7 +202,8 @@ S3Response S3Client::send_with_retries(const S3Request& request, bool is_body_co
       if (const std::string error = credentials_->get_refresh_error(); !error.empty())
         response.error_message += "; the credentials were not refreshed: " + error;
     }
-    if (!is_transient(response) || is_storage_exhausted(response) || !retries.wait_for_retry(is_throttled(response)))
+    if (!is_transient(response) || is_storage_exhausted(response) ||
+        !retries.wait_for_retry(is_throttled(response)))
       return response;
   }
 }
@@ -205,10 +230,13 @@ std::string S3Client::format_url(const S3Request& request) const {
          format_url_parameters(request.query);
 }
 
-S3Response S3Client::send_once(const S3Request& request, const Credentials& credentials, const std::string& region) {
+S3Response S3Client::send_once(const S3Request& request, const Credentials& credentials,
+                               const std::string& region) {
   CurlRequest signed_request{request.method, format_url(request), request.headers, request.body};
   signed_request.headers.emplace("content-type", "application/octet-stream");
-  sign_request(signed_request, credentials, {region, "s3", /*signs_body=*/!is_checksum_supported_});
+  if (request.headers.contains(kChecksumHeader) && !is_crc32c_verified_)
+    add_content_md5(signed_request.headers, request.body);
+  sign_request(signed_request, credentials, {region, "s3"});
   CurlHandle connection = handles_.acquire_handle();
   CURL* handle = connection.get();
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
@@ -218,7 +246,8 @@ S3Response S3Client::send_once(const S3Request& request, const Credentials& cred
   curl_easy_setopt(handle, CURLOPT_DNS_SHUFFLE_ADDRESSES, 1L);  // Spreads connections over the servers.
   curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kUploadBufferBytes);
   if (certificates_) certificates_->configure_handle(handle);
-  S3Response response{perform_request(handle, signed_request), request.method + " " + format_location(request.key)};
+  S3Response response{perform_request(handle, signed_request),
+                      request.method + " " + format_location(request.key)};
   handles_.release_handle(std::move(connection));
   if (response.status == 0) {
     response.error_code = "NetworkError";
@@ -226,16 +255,12 @@ S3Response S3Client::send_once(const S3Request& request, const Credentials& cred
     return response;
   }
   parse_response(request, response);
-  if (request.method == "PUT" && response.error_code.empty() && response.headers.contains(kChecksumHeader))
-    is_checksum_supported_ = true;
   return response;
 }
 
 std::string format_s3_checksum(ByteView bytes) {
   const std::uint32_t crc = htobe32(compute_crc32c(bytes));
-  std::array<char, sodium_base64_ENCODED_LEN(sizeof crc, sodium_base64_VARIANT_ORIGINAL)> text{};
-  return sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const std::uint8_t*>(&crc), sizeof crc,
-                           sodium_base64_VARIANT_ORIGINAL);
+  return encode_header_base64({reinterpret_cast<const std::uint8_t*>(&crc), sizeof crc});
 }
 
 }  // namespace obt

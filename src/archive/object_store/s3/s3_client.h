@@ -30,9 +30,9 @@ struct S3Request {
 };
 
 struct S3Response : CurlResponse {
-  std::string request_line;  // The method and location, for error messages.
+  std::string request_line;   // The method and location, for error messages.
   std::string bucket_region;  // Set if an error names it.
-  std::string error_code;  // Empty on success.
+  std::string error_code;     // Empty on success.
   std::string error_message;
 
   // A proxy's 404 has none of these codes.
@@ -53,10 +53,10 @@ class S3Client {
   // Loads the credentials, the region and any extra CA bundle. Throws kInvalidArgument.
   explicit S3Client(const ArchiveConfig& config);
 
-  // Blocks. Repeats the request after a network error, throttling, a conflict or a server error, with refreshed
-  // credentials after a rejection, and for the bucket's region if an error names another.
+  // Blocks. Repeats the request after a network error, throttling, a conflict or a server error, with
+  // refreshed credentials after a rejection, and for the bucket's region if an error names another.
   S3Response send_request(const S3Request& request);
-  S3Response read_metadata(const std::string& key);          // Blocks. Use it instead of HEAD.
+  S3Response read_metadata(const std::string& key);  // Blocks. Use it instead of HEAD.
   // Blocks. Throws unless the service rejects a write to `key` whose body differs from its checksums.
   void check_body_verification(const std::string& key);
   const std::string& get_prefix() const { return prefix_; }  // Empty, or ends with '/'.
@@ -74,8 +74,9 @@ class S3Client {
   std::string prefix_;
   std::mutex region_mutex_;
   std::string region_;
-  // A service that verifies kChecksumHeader repeats it in its response. Until then, bodies are signed too.
-  std::atomic<bool> is_checksum_supported_ = false;
+  // Some services ignore kChecksumHeader. So uploads have the slower Content-MD5 too, unless
+  // check_body_verification() has shown that this one does not.
+  std::atomic<bool> is_crc32c_verified_ = false;
   std::optional<CredentialProvider> credentials_;  // Loaded once the configuration is validated.
   std::optional<CertificateStore> certificates_;   // For an HTTPS endpoint.
   CurlHandlePool handles_{/*idle_timeout=*/15s};

@@ -35,7 +35,8 @@ bool is_intact_record(const std::string& key, ByteView bytes) try {
 // No service has a code for it. These are the messages of Amazon S3 and Ceph, and of MinIO.
 bool is_version_locked(const S3Response& response) {
   const std::string message = to_lower_case(response.error_message);
-  return message.find("object lock") != std::string::npos || message.find("worm protected") != std::string::npos;
+  return message.find("object lock") != std::string::npos ||
+         message.find("worm protected") != std::string::npos;
 }
 
 }  // namespace
@@ -71,11 +72,13 @@ void S3Records::replace_record(const std::string& key, ByteView bytes) {
       current.check_success();
       if (current.body == as_text(bytes)) return remove_noncurrent_versions(key, current);
     }
-    const std::string previous_etag = std::exchange(etag, current.is_missing() ? "" : current.headers["etag"]);
+    const std::string previous_etag =
+        std::exchange(etag, current.is_missing() ? "" : current.headers["etag"]);
     if (etag.empty() || etag != previous_etag) continue;
     omits_quotes = !omits_quotes;
     if (++rejection_count == kMaximumEtagRejectionCount) {
-      throw Error(ErrorCode::kUnavailable, "the store rejects If-Match with the current ETag of {}, with and without quotes",
+      throw Error(ErrorCode::kUnavailable,
+                  "the store rejects If-Match with the current ETag of {}, with and without quotes",
                   client_.format_location(key));
     }
   }
@@ -179,7 +182,9 @@ void S3Records::remove_noncurrent_versions(const std::string& key, const S3Respo
     if (is_version_locked(response)) {
       // The later delete markers must stay too, or this version would become current.
       if (can_remove_versions_.exchange(false))
-        spdlog::info("event=object_lock_found detail=\"noncurrent versions are left to the bucket's lifecycle rules\"");
+        spdlog::info(
+            "event=object_lock_found detail=\"noncurrent versions are left to the bucket's lifecycle "
+            "rules\"");
       return;
     }
     if (!response.is_missing()) response.check_success();

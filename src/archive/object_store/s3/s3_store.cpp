@@ -44,7 +44,8 @@ bool are_parts_rejected(const S3Response& response) {
 // Whether the upload has to be started again.
 bool is_completion_rejected(const S3Response& response) {
   return response.status == kPreconditionFailed || response.is_denied() || are_parts_rejected(response) ||
-         response.error_code == "PreconditionFailed" || response.error_code == "NoSuchUpload" || response.error_code == kConflictCode;
+         response.error_code == "PreconditionFailed" || response.error_code == "NoSuchUpload" ||
+         response.error_code == kConflictCode;
 }
 
 // The keys of one group differ only in their last two components.
@@ -112,8 +113,8 @@ class S3Store final : public ObjectStore {
       S3Request request = create_part_request(receipt.upload, index + 1);
       request.headers = {{kCopySourceHeader, client_.format_object_path(source.descriptor.key)}};
       if (part_count > 1) {  // Amazon S3 accepts a range only for a source above 5 MB.
-        request.headers["x-amz-copy-source-range"] = fmt::format("bytes={}-{}", index * part_bytes,
-                                                  std::min((index + 1) * part_bytes, size_bytes) - 1);
+        request.headers["x-amz-copy-source-range"] = fmt::format(
+            "bytes={}-{}", index * part_bytes, std::min((index + 1) * part_bytes, size_bytes) - 1);
       }
       const S3Response response = client_.send_request(request);
       if (response.is_denied() || response.status == kNotImplemented) return is_copy_refused.store(true);
@@ -220,7 +221,7 @@ class S3Store final : public ObjectStore {
 
  private:
   MultipartUpload begin_upload(const std::string& staging_name, const ObjectDescriptor& descriptor,
-                      std::map<std::string, std::string> headers) {
+                               std::map<std::string, std::string> headers) {
     check_key_is_usable(descriptor);
     headers[kSha256Header] = format_hex(descriptor.sha256);
     const S3Response response = client_.send_request({"POST", descriptor.key, {{"uploads", ""}}, headers});
@@ -262,7 +263,8 @@ class S3Store final : public ObjectStore {
     if (!denied_receipts_.contains(key)) return;
     const UploadReceipt receipt = denied_receipts_.at(key);
     lock.unlock();
-    if (const S3Response response = complete_upload(client_, receipt); response.is_denied()) response.check_success();
+    if (const S3Response response = complete_upload(client_, receipt); response.is_denied())
+      response.check_success();
     lock.lock();
     denied_receipts_.erase(key);
   }
@@ -339,7 +341,7 @@ class S3Store final : public ObjectStore {
   std::set<std::string> completed_staging_names_;  // Until they are discarded. They have no upload to abort.
   std::set<std::string> occupied_keys_;  // They had other content when an upload was to be completed.
   std::map<std::string, UploadReceipt> denied_receipts_;  // By key.
-  std::map<std::string, S3Response> part_rejections_;  // By key.
+  std::map<std::string, S3Response> part_rejections_;     // By key.
   std::mutex part_probe_mutex_;
   const std::string part_probe_name_ = create_staging_name();
   std::optional<bool> needs_equal_parts_;

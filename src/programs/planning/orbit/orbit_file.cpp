@@ -76,6 +76,23 @@ std::vector<Satellite> group_element_sets(std::vector<ElementSet> element_sets) 
   return satellites;
 }
 
+// A new satellite has a temporary catalog number first, and a file may have its elements under both numbers.
+void report_renumbered_objects(const std::vector<Satellite>& satellites, std::vector<std::string>& warnings) {
+  std::map<std::string, const ElementSet*> elements_by_name;
+  for (const Satellite& satellite : satellites) {
+    const ElementSet& elements = satellite.element_sets.back();
+    const ElementSet* other = std::exchange(elements_by_name[to_lower_case(satellite.name)], &elements);
+    if (other == nullptr) continue;
+    if (other->epoch < elements.epoch ? may_be_same_object(*other, elements)
+                                      : may_be_same_object(elements, *other)) {
+      warnings.push_back(
+          fmt::format("objects {} and {} are both named '{}' and have similar orbits, but count as two "
+                      "nodes: if they are one satellite, remove the older number",
+                      format_identity(*other), format_identity(elements), satellite.name));
+    }
+  }
+}
+
 }  // namespace
 
 void validate_ephemeris_type(std::string_view text) {
@@ -83,12 +100,13 @@ void validate_ephemeris_type(std::string_view text) {
     throw Error(ErrorCode::kInvalidArgument, "4 is SGP4-XP, and only SGP4 is supported");
 }
 
-std::vector<Satellite> read_orbit_file(const Path& path) {
+std::vector<Satellite> read_orbit_file(const Path& path, std::vector<std::string>* warnings) {
   const std::string text = replace_no_break_spaces(read_text_file(path));
   std::vector<Satellite> satellites =
       group_element_sets(is_omm_text(text) ? read_omm_text({path, text}) : read_tle_text({path, text}));
   if (satellites.empty())
     throw Error(ErrorCode::kInvalidArgument, "{} has no TLE or OMM element set", path.string());
+  if (warnings != nullptr) report_renumbered_objects(satellites, *warnings);
   std::map<std::string, int> name_counts;
   for (const Satellite& satellite : satellites) ++name_counts[to_lower_case(satellite.name)];
   for (Satellite& satellite : satellites) {

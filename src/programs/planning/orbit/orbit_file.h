@@ -9,7 +9,8 @@ namespace obt {
 
 // Recognizes the format by the content. The names are unique: where the file has none, or one for several
 // objects, they contain the catalog number.
-std::vector<Satellite> read_orbit_file(const Path& path);
+std::vector<Satellite> read_orbit_file(const Path& path, std::vector<std::string>* warnings = nullptr);
+std::uint32_t parse_alpha_5_number(std::string_view text);  // A catalog number, as a TLE or an OMM has it.
 
 // What the readers of the formats share.
 struct ElementRange {

@@ -21,14 +21,6 @@ auto parse_columns(std::string_view line, std::size_t first, std::size_t last, s
   }
 }
 
-// In Alpha-5, a first letter stands for 10 to 33.
-std::uint32_t parse_alpha_5_number(std::string_view text) {
-  constexpr std::string_view kLetters = "abcdefghjklmnpqrstuvwxyz";
-  const std::size_t letter_index = text.size() == 5 ? kLetters.find(to_lower_case(text).front()) : text.npos;
-  if (letter_index == text.npos) return parse_integer<std::uint32_t>(text);
-  return (10 + letter_index) * 10'000 + parse_integer<std::uint32_t>(text.substr(1));
-}
-
 // "-11606-4" is -0.11606e-4.
 double parse_implied_decimal(std::string_view text) {
   if (text.empty()) return 0;
@@ -125,6 +117,14 @@ class TleReader {
 };
 
 }  // namespace
+
+// In Alpha-5, a first letter stands for 10 to 33.
+std::uint32_t parse_alpha_5_number(std::string_view text) {
+  constexpr std::string_view kLetters = "abcdefghjklmnpqrstuvwxyz";
+  const std::size_t letter_index = text.size() == 5 ? kLetters.find(to_lower_case(text).front()) : text.npos;
+  if (letter_index == text.npos) return parse_integer<std::uint32_t>(text);
+  return (10 + letter_index) * 10'000 + parse_integer<std::uint32_t>(text.substr(1));
+}
 
 std::vector<ElementSet> read_tle_text(const TextSource& source) { return TleReader().read_text(source); }
 
