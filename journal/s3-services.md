@@ -28,7 +28,7 @@ A body is unsigned, and its CRC-32C is all that protects it without TLS. The fir
 with Signature Version 4 checks that hash. The new start-up test then showed that SeaweedFS 4.18 accepted a body that contradicted both. Now the probe decides: if a wrong CRC-32C is accepted,
 uploads carry `Content-MD5`, and a store that accepts a wrong MD5 too is refused. `archive copy` runs no probe, so it always sends both.
 
-SeaweedFS also lists the emptied prefix of a deleted object for a while. The contract test allows that for it.
+SeaweedFS also lists the emptied prefix of a deleted object for a while. The contract test allows that for it. Its 80 contended conditional writes pass, but took 82 and 107 s in two runs.
 
 ## Credentials
 
@@ -45,7 +45,7 @@ The default addresses of STS, ECS and IMDS are not covered by any test: the test
 
 | Mismatch | Choice | Rejected |
 |---|---|---|
-| Throttling | Retry for 60 s, with delays of 50 to 150% of a doubling value up to 3.2 s. The monitor's own timeout of 2 s still hands the gateway's work over. | Longer retries for every failure: an outage would then block each command for a minute. |
+| Throttling | Retry for 60 s, with delays of 100 to 150% of a doubling value up to 3.2 s. The monitor's own timeout of 2 s still hands the gateway's work over. | Longer retries for every failure: an outage would then block each command for a minute. Jitter from 50%: six attempts could end after 1.6 s, so in one test run a publication reported an outage before the monitor did. |
 | Slow DNS | A connect timeout of 20 s, not 5. glibc waits 5 s for each name server. | A separate timeout after resolution: libcurl divides its own among the addresses, so failover between them would break. |
 | Unquoted ETags | Change the form when a condition fails although the ETag is unchanged, and remember the form that worked. | Never quoting: RFC 9110 requires quotes. |
 | Object Lock | Stop removing versions at the first locked one. Removing a later delete marker would bring that version back. | Refusing the bucket: a retention can be added while gateways run. |

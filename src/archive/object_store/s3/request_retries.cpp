@@ -20,7 +20,7 @@ bool RequestRetries::wait_for_retry(bool is_throttled) {
       (!is_throttled && ++failure_count_ == kMaximumFailureCount))
     return false;
   // Without jitter, requests that were throttled together would return together.
-  std::this_thread::sleep_for(delay_ * (50 + randombytes_uniform(101)) / 100);
+  std::this_thread::sleep_for(delay_ * (100 + randombytes_uniform(51)) / 100);
   delay_ = std::min(2 * delay_, kMaximumRetryDelay);
   return true;
 }
