@@ -87,11 +87,12 @@ class ReasonChecker {
         return run_.faults.find_fault(kAnyNode, kDestructiveFaults, {{}, period.start});
       case kObjectMissing:
         return run_.find_object_loss(row_index, period.start) && run_.find_object_loss(row_index, period.end);
-      case kLostWithDisk:
       case kOutOfOrder:
+        if (transfer.direction == Direction::kPull && may_lack_position(row_index, period.start)) return true;
+        [[fallthrough]];
+      case kLostWithDisk:
         return period.status->state == TransferState::kRecovered ||
-               run_.faults.find_fault(transfer.node, {kDiskLoss}, {transfer.time, period.start}) ||
-               (transfer.direction == Direction::kPull && may_lack_position(row_index, period.start));
+               run_.faults.find_fault(transfer.node, {kDiskLoss}, {transfer.time, period.start});
       case kNodeStarting:
       case kVerifying:
       case kRecordingOutcome:
