@@ -10,7 +10,7 @@ RUNS ?= 1
 
 # Programs that Debian 12 lacks come from conda-forge.
 TOOLS := .cache/tools
-export PATH := $(PATH):$(CURDIR)/$(TOOLS)/minio-server/bin:$(CURDIR)/$(TOOLS)/ruff/bin
+export PATH := $(PATH):$(CURDIR)/$(TOOLS)/minio-server/bin:$(CURDIR)/$(TOOLS)/ruff/bin:$(CURDIR)/$(TOOLS)/seaweedfs/bin
 OLD_RELEASE := .cache/old-release
 
 CODE_DIRECTORIES := $(wildcard src python tests benchmarks examples experiments scripts)
