@@ -25,7 +25,8 @@ ROLES_BY_PREFIX = {"sat": "orbital", "gs": "station", "archive": "archive"}
 WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 WORKER_COUNT = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
 # Below the ephemeral range and distinct for each worker, so nothing takes a port before its node binds it.
-WORKER_PORTS = itertools.cycle(range(10_000 + WORKER_INDEX, 20_000, WORKER_COUNT))
+# MinIO refuses port 13333.
+WORKER_PORTS = itertools.cycle(range(13_400 + WORKER_INDEX, 20_000, WORKER_COUNT))
 
 
 def write_table(path, header, rows):

@@ -404,7 +404,8 @@ void TicketIssuer::apply_content(const IssuedTicket& ticket) {
   if (!ticket.content || catalog_.has_final_status(id)) return;
   if (book_.find_ticket(id)) return issue_reply(ticket);
   if (!awaits_ticket(ticket.request) && ledger_.find_entry(id) == nullptr) return;
-  // A reply with a lower ticket number would not replace the one that the pull had before its ticket was lost.
+  // A reply with a lower ticket number would not replace the one that the pull had before its ticket was
+  // lost.
   const Manifest* reply = has_lost_ticket(id) ? shards_.find_final_reply(id) : nullptr;
   const Ticket replied_ticket = reply != nullptr ? reply->ticket.value_or(Ticket{}) : Ticket{};
   if (CustodyEntry* entry = ensure_entry(ticket)) shards_.issue_reply(*entry, replied_ticket, ticket);
