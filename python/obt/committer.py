@@ -12,7 +12,8 @@ from .files import Listing, list_files
 from .history import NewestCheckpoint, get_status_log_path, write_newest_checkpoint
 from .settings import get_settings
 
-# Starts the archived name of a save from which a job cannot resume. restore() skips those.
+# Starts the archived name of a save from which a job cannot resume. restore() skips those,
+# and is_resumable_name() in the program keeps them from superseding a checkpoint.
 WEIGHTS_ONLY_PREFIX = "weights-only-"
 
 # A shell logs the exit status, because the commit may outlive the job. $1 is the commit id, $2 the log.

@@ -131,8 +131,13 @@ def commit_on_success(save: Save) -> Iterator[None]:
         yield
         return
     save.begin()
-    with enclose_saves(save.path):
-        yield
+    try:
+        with enclose_saves(save.path):
+            yield
+    except SystemExit:
+        # A signal handler may have saved to the same path, and exits with 0 as if that were committed.
+        log_failed_commit(ObtError(f"{save.path} is not committed: the job has exited during that save"))
+        raise
     save.finish()
 
 

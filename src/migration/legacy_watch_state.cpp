@@ -71,8 +71,9 @@ LegacyWatchLines read_legacy_lines(const Path& path) {
       fields >> record.identity;
       skip_fields(1);
       fields >> record.run;
-      skip_fields(5);
-      record.write_time = read_file_time(fields);
+      skip_fields(3);
+      // Only the first time covers a hidden marker, such as DCP's .metadata.
+      record.write_time = std::max({read_file_time(fields), read_file_time(fields), read_file_time(fields)});
       skip_fields(has_size_field ? 6 : 5);
       record.name = read_escaped_name(fields);
     } else if (kind == "written") {

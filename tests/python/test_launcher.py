@@ -123,6 +123,33 @@ def test_override_that_replaces_the_trainers_save_is_committed(fleet, tmp_path):
     assert read_archived_weights(fleet) == ["adapter"]
 
 
+def test_final_model_omits_the_logs_that_are_written_during_its_save(fleet, tmp_path):
+    (tmp_path / "transformers").mkdir()
+    (tmp_path / "transformers" / "trainer.py").write_text(
+        "class Trainer:\n"
+        " def _get_output_dir(self, trial): pass\n"
+        " def _save_checkpoint(self, model, trial): pass\n"
+        " def _maybe_log_save_evaluate(self): pass\n"
+        " def save_model(self, output_dir, _internal_call=False): self.write_files()\n"
+    )
+    source = """
+        from types import SimpleNamespace
+        from transformers.trainer import Trainer
+        os.makedirs("output/wandb"); os.mkdir("output/adapter")
+        logs = [open(f"output/{name}", "w") for name in ("train.log", "wandb/debug.log")]
+        def write_files():
+            for name in "weights", "adapter/weights", ".obt-watch-s":
+                pathlib.Path("output", name).write_text(name)
+            for log in logs:
+                print("saving", file=log, flush=True)
+        trainer = Trainer()
+        trainer.args, trainer.write_files = SimpleNamespace(process_index=0), write_files
+        trainer.save_model("output")
+    """
+    fleet.start_script(source).wait()
+    assert [sorted(hash_files(path)) for path in fleet.list_archive()] == [["adapter/weights", "weights"]]
+
+
 def test_reused_and_deleted_checkpoints_survive_a_stopped_node(fleet):
     fleet.kill_node("sat-01")
     job = fleet.start_script(
@@ -139,6 +166,63 @@ def test_reused_and_deleted_checkpoints_survive_a_stopped_node(fleet):
     fleet.restart_node("sat-01")
     job.wait()
     assert read_archived_weights(fleet) == ["slot 0", "step-0", "slot 1", "step-1", "slot 2", "step-2"]
+
+
+@pytest.mark.parametrize(
+    ("link", "target"), [("last/weights", "../scratch/weights"), ("last/shards", "../scratch")]
+)
+def test_checkpoint_that_is_overwritten_through_a_symbolic_link_survives_a_stopped_node(fleet, link, target):
+    fleet.kill_node("sat-01")
+    source = f"""
+        os.mkdir("last"); os.mkdir("scratch"); os.symlink({target!r}, {link!r})
+        for step in "12":
+            with obt.checkpoint("last"):
+                pathlib.Path("last/step").write_text(step)
+                pathlib.Path("scratch/weights").write_text(step)
+    """
+    fleet.start_script(source, "--timeout=0").wait(expected_status=1)
+    fleet.restart_node("sat-01")
+    fleet.drain_outbox()
+    assert [next(path.rglob("weights")).read_text() for path in fleet.list_archive()] == ["1", "2"]
+
+
+def test_parent_of_a_symbolic_link_is_that_of_its_target(fleet):
+    source = "\n        os.makedirs('a/b'); os.symlink('a/b', 'link'); save('link/../step-1', 'weights')"
+    fleet.start_script(SAVE + source).wait()
+    assert read_archived_weights(fleet) == ["weights"]
+
+
+def test_job_fails_if_a_signal_handler_exits_during_a_save_to_the_same_path(fleet):
+    source = """
+        import signal
+        signal.signal(signal.SIGTERM, lambda *_: (save("last"), sys.exit(0)))
+        with obt.checkpoint("last"):
+            signal.raise_signal(signal.SIGTERM)
+    """
+    assert "last is not committed" in fleet.start_script(SAVE + source).wait(expected_status=1)
+    assert fleet.list_archive() == []
+
+
+@pytest.mark.parametrize("location", ["outbox", "node"])
+def test_weights_do_not_supersede_the_newest_resumable_checkpoint(fleet, location):
+    if location == "outbox":
+        fleet.kill_node("sat-01")
+    else:
+        fleet.run_command("sat-01", "inhibit")
+    source = """
+        for step in 1, 2:
+            save(f"step-{step}")
+            obt.commit(f"step-{step}", weights_only=True)
+    """
+    fleet.start_script(SAVE + source, "--keep-latest=1", "--timeout=0").wait(int(location == "outbox"))
+    if location == "outbox":
+        fleet.restart_node("sat-01")
+        fleet.drain_outbox()
+    else:
+        fleet.run_command("sat-01", "inhibit", "--cancel")
+    pushes = fleet.run_json("sat-01", "status", "--stream", "run", "--direction", "push")["transfers"]
+    kept_names = sorted(push["name"] for push in pushes if push["state"] != "abandoned")
+    assert kept_names == ["step-2", "weights-only-step-2"]
 
 
 def test_hook_links_a_reused_name_instead_of_copying_it(fleet):

@@ -122,6 +122,32 @@ def test_overwritten_file_blocks_the_outbox_until_it_is_discarded(cluster, tmp_p
     assert read_archive(cluster) == [("step-2", tree)]
 
 
+def test_entry_keeps_its_modes_after_a_chmod_of_the_source(cluster, tmp_path, outbox):
+    source = tmp_path / "step-1"
+    tree = write_checkpoint(source)
+    (source / "model.bin").chmod(0o755)
+    commit_path(source, outbox)
+    (source / "model.bin").chmod(0o644)
+    (source / "ranks/0.bin").chmod(0o755)
+    drain_outbox(cluster, outbox)
+    assert read_archive(cluster) == [("step-1", tree)]
+    archived_path = Path(list_transfers(cluster, "sat-01")[0]["path"])
+    assert [os.access(archived_path / name, os.X_OK) for name in ("model.bin", "ranks/0.bin")] == [
+        True,
+        False,
+    ]
+
+
+def test_weights_supersede_each_other_in_a_stream_without_resumable_checkpoints(
+    start_cluster, tmp_path, outbox
+):
+    cluster = start_cluster(contacts=FUTURE_CONTACT)
+    for step in range(2):
+        commit_path(write_random_file(tmp_path / f"weights-only-step-{step}"), outbox)
+    drain_outbox(cluster, outbox, "--keep-latest", 1)
+    assert [push["state"] for push in list_transfers(cluster, "sat-01")] == ["abandoned", "queued"]
+
+
 def test_full_outbox_makes_a_commit_wait_or_supersede(cluster, tmp_path, outbox):
     paths = [write_random_file(tmp_path / f"step-{step}") for step in range(4)]
     commit_path(paths[0], outbox, "--limit", "150kB")

@@ -167,6 +167,8 @@ def test_hugging_face_checkpoint_needs_every_shard_and_rank_and_a_final_model_is
         "1.safetensors": SAFETENSORS_BYTES,
         "2.safetensors": SAFETENSORS_BYTES,
         "model.safetensors.index.json": index,
+        "optimizer.pt": TORCH_BYTES,
+        "scheduler.pt": TORCH_BYTES,
         "rng_state_0.pth": TORCH_BYTES,
         "rng_state_1.pth": TORCH_BYTES,
         "trainer_state.json": b'{"log_history": [{"loss": NaN}, {"loss": -Infinity}]}',
@@ -187,6 +189,40 @@ def test_hugging_face_checkpoint_needs_every_shard_and_rank_and_a_final_model_is
         assert training.watch_once(*HUGGING_FACE, expected_status=5) == []
         assert "model.safetensors" in training.messages
         (training.path / prefix / "model.safetensors").unlink()
+
+
+@pytest.mark.parametrize("is_model_only", [False, True])
+def test_hugging_face_copy_that_began_with_its_marker_needs_what_its_arguments_promise(
+    training, is_model_only
+):
+    training.write_files(
+        "checkpoint-5", {"trainer_state.json": b"{}", "model.safetensors": SAFETENSORS_BYTES}
+    )
+    files = {"training_args.bin": create_torch_bytes(save_only_model=is_model_only)}
+    if not is_model_only:
+        files |= dict.fromkeys(("rng_state.pth", "scheduler.pt", "optimizer.pt"), TORCH_BYTES)
+    for name, content in files.items():
+        assert training.watch_once(*HUGGING_FACE) == []
+        training.write_files("checkpoint-5", {name: content})
+    assert training.watch_once(*HUGGING_FACE) == ["checkpoint-5"]
+
+
+def test_overwritten_name_with_a_number_blocks_no_later_checkpoint(training):
+    training.cluster.kill_node("sat-01")
+    training.write_files("", {"resnet50.pt": TORCH_BYTES})
+    training.watch_once("--pattern", "*.pt", expected_status=1)
+    training.write_files("", {"resnet50.pt": create_torch_bytes(epoch=2), "resnet101.pt": TORCH_BYTES})
+    training.cluster.restart_node("sat-01")
+    assert training.watch_once("--pattern", "*.pt", expected_status=5) == ["resnet50.pt", "resnet101.pt"]
+
+
+def test_save_that_is_deleted_before_it_is_seen_whole_is_named(training):
+    training.write_files("step-1", {"model.pt": TORCH_BYTES})
+    save_marked(training, "last")  # Its message follows the check of step-1.
+    with training.run_watcher(*MARKER) as read_output:
+        wait_until(lambda: "last is not pushed" in read_output())
+        shutil.rmtree(training.path / "step-1")
+        wait_until(lambda: "step-1" in read_output())
 
 
 def test_numbered_shards_need_no_index(training):

@@ -29,6 +29,7 @@ def describe_save(framework, step, generator):
             ("model.safetensors", SAFETENSORS_BYTES),
             ("training_args.bin", create_torch_bytes(num_processes=rank_count)),
             ("optimizer.pt", tensors),
+            ("scheduler.pt", tensors),
             (rank_format.format(0), tensors),
             ("trainer_state.json", json.dumps({"global_step": step}).encode()),
         ]

@@ -2,11 +2,13 @@
 
 import hashlib
 import shutil
+import time
 
 import pytest
-from lab_support import OLD_OBT
+from lab_support import OBT, OLD_OBT
 from mixed_cluster import requires_old_release
-from test_watch import MARKER, list_pushed_names, save_marked
+from test_watch import DCP, MARKER, list_pushed_names, save_marked
+from watch_support import create_dcp_metadata, create_torch_bytes
 
 FILE_CLOCK_EPOCH_NS = 6_437_664_000 * 10**9  # Of libstdc++.
 
@@ -33,6 +35,23 @@ def test_keys_of_versions_1_and_2_identify_the_pushes(training, version):
     training.cluster.run_command("sat-01", "push", training.path / "step-3", "--stream", "s")
     assert training.watch_once(*MARKER) == ["step-4"]
     assert training.watch_once(*MARKER) == []
+
+
+@requires_old_release
+@pytest.mark.parametrize(
+    ("options", "marker_name", "marker_content"),
+    [(("--marker", ".done"), ".done", b""), (DCP, ".metadata", create_dcp_metadata(1))],
+    ids=["marker", "dcp"],
+)
+def test_marker_that_is_newer_than_the_other_files_is_no_change(
+    training, options, marker_name, marker_content
+):
+    for step in (1, 2):
+        tensor_name = "__0_0.distcp" if options == DCP else "model.pt"
+        training.write_files(f"step-{step}", {tensor_name: create_torch_bytes(step=step)})
+        time.sleep(0.05)  # Longer than a tick of the clock that sets file times.
+        training.write_files(f"step-{step}", {marker_name: marker_content})
+        assert training.watch_once(*options, binary=OLD_OBT if step == 1 else OBT) == [f"step-{step}"]
 
 
 @requires_old_release

@@ -7,7 +7,7 @@ from typing import Any
 
 from ..client import ObtError
 from ..committer import start_commit
-from ..files import detach_files, find_written_files, list_files, to_local_path
+from ..files import detach_files, find_written_files, list_files, list_open_output_files, to_local_path
 from ..ranks import Ranks, get_distributed
 from ..saves import Save, commit_on_success, enclose_saves, is_inside_open_save, wait_for_previous_save
 from ..settings import get_settings
@@ -107,16 +107,24 @@ def _save_model(original: Original, arguments: Arguments) -> Any:
 def _commit_written_children(path: Path) -> Iterator[None]:
     """A final model shares its directory with the checkpoints and logs, which are not part of it."""
     wait_for_previous_save()
-    files_before = list_files(path)
+    files_before = list_files(path, follows_links=False)
     detach_files(path, [name for name in files_before if "/" not in name])
+    # The save opens its own files later, so these are logs.
+    log_paths = list_open_output_files()
     with enclose_saves(path):
         yield
-    files = list_files(path)
+    files = list_files(path, follows_links=False)
     outbox = Path(get_settings().outbox)
-    children = {name.partition("/")[0] for name in find_written_files(files_before, files)}
-    # TensorBoard and the drainer write in the background.
+    children = {
+        name.partition("/")[0]
+        for name in find_written_files(files_before, files)
+        if (path / name).resolve() not in log_paths
+    }
+    # TensorBoard, `obt watch` and the drainer also write in the background.
     members = sorted(
-        child for child in children if child != "runs" and not outbox.is_relative_to(path / child)
+        child
+        for child in children
+        if child != "runs" and not child.startswith(".") and not outbox.is_relative_to(path / child)
     )
     if members:
         # Jobs often overwrite some of these files next, with tokenizer.save_pretrained().

@@ -65,6 +65,11 @@ TarPacker::TarPacker(FileSystem& file_system, Path root, CacheMode cache_mode,
       member_names_(std::move(member_names)),
       entries_(list_entries()) {}
 
+void TarPacker::set_executable_paths(const std::vector<std::string>& paths) {
+  executable_paths_.emplace(paths.begin(), paths.end());
+  for (TarEntry& entry : entries_) entry.is_executable = executable_paths_->contains(entry.path);
+}
+
 std::uint64_t TarPacker::compute_size_bytes() const {
   std::uint64_t size_bytes = kTarTrailer.size();
   visit_layout([&](ByteView framing) { size_bytes += framing.size(); },
@@ -216,7 +221,8 @@ void TarPacker::append_entries(const Path& relative_directory, std::vector<TarEn
       append_entries(relative_path, entries);
     } else {
       entries.push_back(
-          {relative_path, false, status->size_bytes, status->modification_stamp, status->is_executable});
+          {relative_path, false, status->size_bytes, status->modification_stamp,
+           executable_paths_ ? executable_paths_->contains(relative_path) : status->is_executable});
     }
   }
 }

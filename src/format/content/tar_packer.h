@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/core/interval_set.h"
 #include "format/content/bulk_file.h"
@@ -37,6 +38,8 @@ class TarPacker {
             std::vector<std::string> member_names = {});
 
   const std::vector<TarEntry>& get_entries() const { return entries_; }
+  // Gives exactly these files mode 755, whatever modes they have now or later.
+  void set_executable_paths(const std::vector<std::string>& paths);
   std::uint64_t compute_size_bytes() const;
   // Passes exactly compute_size_bytes() bytes to `sink`. If the directory has changed since it was listed, it
   // throws kInvalidArgument before the last byte.
@@ -62,6 +65,7 @@ class TarPacker {
   Path root_;
   CacheMode cache_mode_;
   std::vector<std::string> member_names_;
+  std::optional<std::set<std::string>> executable_paths_;
   std::vector<TarEntry> entries_;
 };
 

@@ -328,12 +328,25 @@ TEST_F(OutboxTest, CopiesAReusedNameAndAnOpenFileAndLinksTheRest) {
   const auto is_linked = [&](const Path& path) {
     return equivalent(path, outbox_.get_data_path(try_commit(outbox_, {path})->index));
   };
-  for (const char* name : {"last.ckpt", "last-v1.ckpt", "model.h5"})
+  for (const char* name : {"last.ckpt", "last-v1.ckpt", "model.h5", "resnet50.pt", "llama-3.pt", "run_1"})
     EXPECT_FALSE(is_linked(write_source(name))) << name;
   for (const char* name : {"step-1.pt", "ckpt.100", "7"}) EXPECT_TRUE(is_linked(write_source(name))) << name;
   EXPECT_FALSE(is_linked(write_source("step-1.pt")));
   const std::ofstream log(write_source("step-2.log"), std::ios::app);
   EXPECT_FALSE(is_linked(directory_.get_path() / "step-2.log"));
+}
+
+TEST_F(OutboxTest, LetsTheFirstDrainerStartOnAFullDisk) {
+  const Path root = directory_.get_path() / "disk";
+  std::filesystem::create_directory(root);
+  MirroredFileSystem file_system(root, /*seed=*/1);
+  RotatingJob job{file_system, root};
+  job.save_checkpoint(1, CaptureMode::kCopy);
+  file_system.simulated.set_capacity(0);
+  CheckpointOutbox outbox = job.open_outbox();
+  EXPECT_EQ(outbox.bind_stream("s"), "s");
+  node_.drain_outbox(outbox);
+  EXPECT_THAT(node_.names, ElementsAre("step-1"));
 }
 
 TEST_F(OutboxTest, HoldsLaterEntriesBehindARunningCommit) {

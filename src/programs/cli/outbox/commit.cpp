@@ -39,6 +39,13 @@ bool is_within_directory(const Path& path, const Path& directory) {
       .starts_with((weakly_canonical(absolute(directory)) / "").native());
 }
 
+// Other numbers, as in resnet50.pt or run_1, are often part of a name that each save overwrites.
+bool has_step_counter(const std::string& name) {
+  static const std::regex pattern(R"((epoch|step|iter|iteration|checkpoint|ckpt)[-_=.]?\d|^\d+(\.\w+)*$)",
+                                  std::regex::icase);
+  return std::regex_search(name, pattern);
+}
+
 void normalize_request(CommitRequest& request) {
   // Unlike lexically_normal(), this resolves ".." after a symbolic link correctly.
   Path path = absolute(request.source_path);
@@ -139,14 +146,17 @@ std::optional<OutboxEntry> try_commit(CheckpointOutbox& outbox, CommitRequest re
   FileSystem& file_system = outbox.get_file_system();
   const std::vector<TarEntry> source_entries = list_source(file_system, request);
   OutboxRecord record{request.name, request.source_path, request.idempotency_key};
-  for (const TarEntry& entry : source_entries) record.size_bytes += entry.size_bytes;
+  for (const TarEntry& entry : source_entries) {
+    record.size_bytes += entry.size_bytes;
+    if (entry.is_executable) record.executable_paths.push_back(entry.path);
+  }
   std::optional<CheckpointOutbox::Reservation> reservation = outbox.reserve_entry(
       record, request.limit_bytes.value_or(file_system.get_available_bytes(outbox.get_directory())),
       request.keep_latest);
   if (!reservation) return std::nullopt;
   const bool should_copy =
       request.capture_mode == CaptureMode::kAutomatic
-          ? reservation->is_source_known || !has_step_number(request.source_path.filename().native())
+          ? reservation->is_source_known || !has_step_counter(request.source_path.filename())
           : request.capture_mode == CaptureMode::kCopy;
   try {
     Capture capture(file_system, request.source_path, outbox.get_data_path(reservation->entry.index));
@@ -171,11 +181,6 @@ void check_outbox_location(const Path& outbox_directory, const CommitRequest& re
     if (is_within_directory(outbox_directory, root))
       throw Error(ErrorCode::kInvalidArgument, "{} contains the outbox", root.string());
   }
-}
-
-bool has_step_number(std::string_view name) {
-  static const std::regex suffix(R"((-v\d+)?(\.[A-Za-z][A-Za-z0-9]{0,15})*$)");
-  return std::regex_replace(std::string(name), suffix, "").find_first_of("0123456789") != std::string::npos;
 }
 
 }  // namespace obt

@@ -7,7 +7,7 @@
 namespace obt {
 
 enum class CaptureMode {
-  kAutomatic,  // Copies if the name seems to be reused: it has no number, or was committed before.
+  kAutomatic,  // Copies if the name seems to be reused: it has no step, or was committed before.
   kLink,       // Copies only a file that cannot be linked, or whose writes could not be detected.
   kCopy,
 };
@@ -30,8 +30,5 @@ std::optional<OutboxEntry> try_commit(CheckpointOutbox& outbox, CommitRequest re
 
 // Throws if the outbox would be a part of the source. Call it before the outbox is created.
 void check_outbox_location(const Path& outbox_directory, const CommitRequest& request);
-
-// Whether `name` has a number outside its extension and Lightning's suffix -vN.
-bool has_step_number(std::string_view name);
 
 }  // namespace obt

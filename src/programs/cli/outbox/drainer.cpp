@@ -73,6 +73,13 @@ void Drainer::push_entry(const OutboxEntry& entry, const Upload* upload) {
                       explain_entry_state(entry));
   Submission submission = options_.create_submission();
   submission.idempotency_key = entry.record.idempotency_key;
+  if (submission.keep_latest > 0 && !is_resumable_name(entry.record.name)) {
+    const Json page = session_.client.get_json(
+        "/v1/status",
+        {{"stream", options_.stream}, {"direction", "push"}, {"state", "queued,active"}, {"limit", "0"}});
+    for (const Json& push : page["transfers"])
+      if (is_resumable_name(push["name"].get<std::string>())) submission.keep_latest = 0;
+  }
   Json transfer = push_upload(session_.client, *upload, submission);
   transfer["outbox_index"] = entry.index;
   if (transfer["state"] == "refused")

@@ -105,7 +105,7 @@ std::optional<CheckpointOutbox::Reservation> CheckpointOutbox::reserve_entry(con
 void CheckpointOutbox::seal_entry(Reservation& reservation, const std::function<void()>& verify_data) {
   OutboxEntry& entry = reservation.entry;
   const Path data_path = get_data_path(entry.index);
-  const Upload upload = open_data(entry.index);
+  const Upload upload = open_data(entry);
   entry.record.size_bytes = *upload.size_bytes;
   entry.record.crc64 = compute_source_crc64(upload.source);
   verify_data();
@@ -163,17 +163,23 @@ std::vector<OutboxEntry> CheckpointOutbox::supersede_entries(std::uint32_t keep_
   std::vector<OutboxEntry> entries = list_entries();
   std::erase_if(entries, std::not_fn(is_committed));
   if (keep_latest == 0 || entries.size() <= keep_latest) return {};
+  std::uint64_t resumable_index = 0;
+  for (const OutboxEntry& entry : entries)
+    if (is_resumable_name(entry.record.name)) resumable_index = entry.index;
   // A successor's process may not have synced its record yet.
-  for (const OutboxEntry& successor : std::span(entries).last(keep_latest)) {
+  const std::uint64_t first_kept_index = entries[entries.size() - keep_latest].index;
+  for (const OutboxEntry& successor : entries) {
+    if (successor.index < first_kept_index && successor.index != resumable_index) continue;
     try {
       file_system_.sync_directory(get_entry_path(successor.index));
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kNotFound) throw;
+      if (error.get_code() != ErrorCode::kNotFound) throw;  // Otherwise it was pushed or discarded.
       return {};
     }
   }
   std::vector<OutboxEntry> superseded_entries;
   for (const OutboxEntry& candidate : std::span(entries).first(entries.size() - keep_latest)) {
+    if (candidate.index == resumable_index) continue;
     const std::optional<FileDescriptor> entry_lock = try_lock_entry(candidate.index);
     std::optional<OutboxEntry> entry = read_entry(candidate.index, !entry_lock);
     if (!entry_lock || !entry || !is_committed(*entry)) continue;
@@ -201,7 +207,12 @@ OutboxEntry CheckpointOutbox::discard_entry(std::uint64_t index) {
 std::string CheckpointOutbox::bind_stream(const std::string& stream) {
   const FileDescriptor list_lock = lock_list();
   const Path path = directory_ / "stream";
-  if (!file_system_.get_status(path)) replace_file_durably(file_system_, path, as_bytes(stream));
+  try {
+    if (!file_system_.get_status(path)) replace_file_durably(file_system_, path, as_bytes(stream));
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kStorageExhausted) throw;
+    return stream;  // Only a drainer can free the space.
+  }
   return std::string(as_text(read_whole_file(file_system_, path)));
 }
 
@@ -298,10 +309,11 @@ bool CheckpointOutbox::remember_source(const std::string& source_path) {
 }
 
 // Unlike open_upload(), it ignores ctimes, which the job's rotation changes.
-Upload CheckpointOutbox::open_data(std::uint64_t index) const {
-  const Path path = get_data_path(index);
+Upload CheckpointOutbox::open_data(const OutboxEntry& entry) const {
+  const Path path = get_data_path(entry.index);
   if (file_system_.get_status(path).value_or(FileStatus()).is_directory) {
     const auto packer = std::make_shared<TarPacker>(file_system_, path);
+    packer->set_executable_paths(entry.record.executable_paths);
     return {.is_directory = true,
             .size_bytes = packer->compute_size_bytes(),
             .source = [packer, source = packer->create_source()](MutableByteView bytes) {
@@ -330,7 +342,7 @@ Upload CheckpointOutbox::open_verified_data(const OutboxEntry& entry) const {
       ErrorCode::kMalformedData,
       "its content differs from the commit; if the job overwrites {}, commit it with --copy",
       entry.record.source_path);
-  Upload upload = run_read([&] { return open_data(entry.index); });
+  Upload upload = run_read([&] { return open_data(entry); });
   if (upload.size_bytes != entry.record.size_bytes) throw DamagedEntryError(change_error);
   upload.name = entry.record.name;
   upload.source = [=, source = std::move(upload.source), remaining_bytes = entry.record.size_bytes,

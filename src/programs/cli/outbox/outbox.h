@@ -21,9 +21,13 @@ struct OutboxRecord {
   std::uint64_t size_bytes = 0;  // Of the upload: the file, or the directory's tar archive.
   std::uint64_t crc64 = 0;       // Of the same bytes.
   bool is_superseded = false;
-  std::string failure;  // Of the last attempt to push it.
-  OBT_FIELDS(name, source_path, idempotency_key, size_bytes, crc64, is_superseded, failure)
+  std::string failure;                        // Of the last attempt to push it.
+  std::vector<std::string> executable_paths;  // A later chmod of the source also reaches its links.
+  OBT_FIELDS(name, source_path, idempotency_key, size_bytes, crc64, is_superseded, failure, executable_paths)
 };
+
+// A job cannot resume from an entry with the other names, so those supersede no checkpoint that it needs.
+inline bool is_resumable_name(std::string_view name) { return !name.starts_with("weights-only-"); }
 
 enum class OutboxState { kCommitting, kCommitted, kBlocked, kSuperseded, kInterrupted };
 
@@ -73,7 +77,8 @@ class CheckpointOutbox {
 
   // Passes the lowest entry to handle_entry(), and removes it unless that throws.
   DrainResult drain_first_entry(const EntryHandler& handle_entry);
-  // Frees the data of all but the newest keep_latest committed entries, except one that is being pushed.
+  // Frees the data of all but the newest keep_latest committed entries, except one that is being pushed
+  // and the newest resumable one.
   std::vector<OutboxEntry> supersede_entries(std::uint32_t keep_latest);
   OutboxEntry discard_entry(std::uint64_t index);
   // Returns the stream of the first call, so that drainers cannot split the entries between streams.
@@ -96,7 +101,7 @@ class CheckpointOutbox {
   std::vector<OutboxEntry> read_entries(const Listing& listing) const;
   void write_record(const OutboxEntry& entry);
   bool remember_source(const std::string& source_path);
-  Upload open_data(std::uint64_t index) const;
+  Upload open_data(const OutboxEntry& entry) const;
   Upload open_verified_data(const OutboxEntry& entry) const;
   void remove_entry(std::uint64_t index);  // Requires its lock.
   void delete_removed_entries();

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <regex>
 
-#include "programs/cli/outbox/commit.h"
-
 namespace obt {
 namespace {
 
@@ -26,6 +24,7 @@ std::optional<Step> parse_step(const std::string& name) {
   static const std::regex checkpoint_pattern(R"(^(?:checkpoint|ckpt)[-_=.]?(\d+)(?:\.[a-z]+)*$)",
                                              std::regex::icase);
   static const std::regex number_pattern(R"((\d+))");
+  static const std::regex suffix_pattern(R"((-v\d+)?(\.[A-Za-z][A-Za-z0-9]{0,15})*$)");  // As in last-v1.h5.
   std::optional<Step> step;
   for (std::size_t begin = 0;;) {
     const std::size_t end = name.find(kPathSeparator, begin);
@@ -34,7 +33,7 @@ std::optional<Step> parse_step(const std::string& name) {
     if (numbers.empty()) numbers = find_numbers(component, checkpoint_pattern);
     if (!numbers.empty()) step = {name.substr(0, begin), numbers, /*is_labeled=*/true};
     if (end == name.npos) {
-      if (numbers.empty() && has_step_number(component))
+      if (numbers.empty() && regex_search(regex_replace(component, suffix_pattern, ""), number_pattern))
         step = {name.substr(0, begin), find_numbers(component, number_pattern)};
       return step;
     }

@@ -3,7 +3,6 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <ranges>
-#include <set>
 
 #include "base/platform/posix_file_system.h"
 #include "programs/cli/source_version.h"

@@ -2,7 +2,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
-#include <set>
+#include <regex>
 
 #include "base/config/text_values.h"
 #include "programs/cli/watch/checkpoint_names.h"
@@ -21,14 +21,20 @@ bool is_trainer_checkpoint(const Path& path) {
                                 exists(path / "rng_state.pth") || exists(path / "rng_state_0.pth"));
 }
 
-// Some versions write the random state after trainer_state.json.
+// A copy may send trainer_state.json first, and some versions write the random state after it.
 Verdict check_trainer_marker(const CheckpointFiles& files) {
-  std::string state =
-      files.entries.contains("trainer_state.json") ? read_file_text(files.root / "trainer_state.json") : "";
+  const auto read_file = [&](const char* name) {
+    return files.entries.contains(name) ? read_file_text(files.root / name) : "";
+  };
+  std::string state = read_file("trainer_state.json");
   for (const char* constant : {"NaN", "Infinity"}) boost::replace_all(state, constant, "0");  // Not JSON.
   if (!nlohmann::json::accept(state)) return require_file(false, "a whole trainer_state.json");
-  if (files.entries.contains("scheduler.pt") && files.count_files({"rng_state*"}) == 0)
-    return require_file(false, "the random state");
+  static const std::regex model_only_pattern(R"(save_only_model(q[^]|r[^]{4})\x88)");  // A memo, then True.
+  const bool has_optimizer = files.count_files({"*optim*"}) > 0 || exists(files.root / "optimizer_0");
+  const bool has_scheduler = files.count_files({"scheduler.pt", "*_model_states.pt"}) > 0;  // Or DeepSpeed's.
+  if (!(has_optimizer && has_scheduler && files.count_files({"rng_state*"}) > 0) &&
+      !std::regex_search(read_file("training_args.bin"), model_only_pattern))
+    return require_file(false, "the optimizer, the scheduler or the random state");
   return require_file(files.count_files({"*.safetensors", "*model*", "*.distcp"}) > 0, "the model's weights");
 }
 

@@ -48,6 +48,9 @@ ScanOutcome Watcher::commit_checkpoints() {
   const auto is_deleted = [&](const auto& entry) {
     return std::ranges::count(checkpoints_, entry.first, &Checkpoint::name) == 0;
   };
+  for (const auto& [name, report] : reports_ | std::views::filter(is_deleted))
+    if (!report.is_printed && std::ranges::count(records_, name, &WatchRecord::name) == 0)
+      fmt::print(stderr, "obt: {} is not pushed: it was deleted or renamed first\n", escape_text(name));
   std::erase_if(reports_, is_deleted);
   std::erase_if(checksums_, is_deleted);
 
@@ -222,7 +225,6 @@ bool Watcher::commit_checkpoint(const Checkpoint& checkpoint) {
       fmt::format("{}/{}/{}", settings_.submission.stream, checkpoint.name, fmt::join(stamps, "/"));
   CommitRequest request{.source_path = checkpoint.path,
                         .name = checkpoint.name,
-                        .capture_mode = CaptureMode::kLink,
                         .limit_bytes = settings_.limit_bytes,
                         .idempotency_key = "watch-" + format_hex(compute_sha256(as_bytes(identity)))};
   request.handle_capture = [&](const OutboxEntry&) {

@@ -1,8 +1,6 @@
 // Commits the checkpoints that a job's files prove whole and new, and names all others.
 #pragma once
 
-#include <set>
-
 #include "programs/cli/outbox/commit.h"
 #include "programs/cli/submission_options.h"
 #include "programs/cli/watch/checkpoint_scan.h"
