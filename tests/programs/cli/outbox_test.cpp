@@ -386,8 +386,8 @@ TEST_F(OutboxTest, AdmitsWhatFitsItsLimitOrCanSupersedeOrFindsItEmpty) {
 
 TEST_F(OutboxTest, CapturesTheTargetOfASymbolicLink) {
   const Path checkpoint = write_source("step-1/model").parent_path();
-  const Path target = write_source("shared");
-  std::filesystem::create_symlink("../shared", checkpoint / "frozen");
+  const Path target = write_source("base-model");
+  std::filesystem::create_symlink("../base-model", checkpoint / "frozen");
   const std::string expected_content = read_whole_upload(open_upload(checkpoint));
   try_commit(outbox_, {checkpoint / ""});
   std::filesystem::remove(target);
