@@ -65,14 +65,16 @@ void fill_weight_block(std::uint64_t stream_seed, std::uint64_t step_seed, std::
 
 }  // namespace
 
-ContentGenerator::ContentGenerator(const Scenario& scenario, std::size_t transfer_index)
-    : seed_(compute_split_mix(scenario.seed, transfer_index)),
-      stream_seed_(compute_split_mix(~scenario.seed,
-                                     compute_crc32c(as_bytes(scenario.transfers.at(transfer_index).stream)))),
-      size_bytes_(scenario.transfers.at(transfer_index).size_bytes),
-      kind_(scenario.transfers.at(transfer_index).content) {
-  if (const Path& path = scenario.transfers.at(transfer_index).file; !path.empty())
-    file_ = PosixFileSystem().open_file(path, OpenMode::kRead, CacheMode::kBuffered);
+ContentGenerator::ContentGenerator(const Scenario& scenario, std::size_t transfer_index) {
+  const std::vector<ScenarioTransfer>& rows = scenario.transfers;
+  if (const std::string& object = rows.at(transfer_index).object; !object.empty())
+    transfer_index = std::ranges::find(rows, object, &ScenarioTransfer::object) - rows.begin();
+  const ScenarioTransfer& row = rows[transfer_index];
+  seed_ = compute_split_mix(scenario.seed, transfer_index);
+  stream_seed_ = compute_split_mix(~scenario.seed, compute_crc32c(as_bytes(row.stream)));
+  size_bytes_ = row.size_bytes;
+  kind_ = row.content;
+  if (!row.file.empty()) file_ = PosixFileSystem().open_file(row.file, OpenMode::kRead, CacheMode::kBuffered);
 }
 
 ByteSource ContentGenerator::create_source() const {

@@ -65,6 +65,7 @@ struct ScenarioTransfer {
   ContentKind content = ContentKind::kRandom;
   NodeId ordered_by = kNoNode;  // Pulls only: the archive node that orders it. kNoNode: `node` requests it.
   Path file;                    // If not empty: the absolute path of the content.
+  std::string object;           // Pulls only. If not empty: the rows with this value have the same content.
 
   bool operator==(const ScenarioTransfer&) const = default;
 };

@@ -242,6 +242,14 @@ class ScenarioReader {
     }
   }
 
+  void check_object_size(const ScenarioTransfer& transfer) const {
+    if (transfer.object.empty()) return;
+    const auto first = std::ranges::find(scenario_.transfers, transfer.object, &ScenarioTransfer::object);
+    if (first == scenario_.transfers.end() || first->size_bytes == transfer.size_bytes) return;
+    throw Error(ErrorCode::kInvalidArgument, "size_bytes={} differs from {} in an earlier row of object={}",
+                transfer.size_bytes, first->size_bytes, transfer.object);
+  }
+
   void add_transfer(const CsvRow& row) {
     row.parse_field("stream", validate_stream_name);
     ScenarioTransfer transfer{
@@ -260,6 +268,8 @@ class ScenarioReader {
     if (transfer.ordered_by != kNoNode && transfer.direction == Direction::kPush) {
       throw Error(ErrorCode::kInvalidArgument, "column ordered_by applies only to direction=pull");
     }
+    if (transfer.direction == Direction::kPull) transfer.object = row.get_text("object");
+    check_object_size(transfer);
     scenario_.transfers.push_back(std::move(transfer));
   }
 

@@ -87,15 +87,16 @@ std::string format_crosslink_table(const Scenario& scenario, CrosslinkTable tabl
 
 std::string format_transfers(const Scenario& scenario) {
   std::string text =
-      "time,node,direction,stream,size_bytes,deadline,if_infeasible,priority,content,ordered_by,file\n";
+      "time,node,direction,stream,size_bytes,deadline,if_infeasible,priority,content,ordered_by,file,"
+      "object\n";
   for (const ScenarioTransfer& transfer : scenario.transfers) {
-    text +=
-        fmt::format("{},{},{},{},{},{},{},{},{},{},{}\n", to_seconds(transfer.time),
-                    format_node(scenario, transfer.node), to_string(transfer.direction),
-                    format_csv_field(transfer.stream), transfer.size_bytes, format_seconds(transfer.deadline),
-                    kInfeasiblePolicyNames.at(static_cast<int>(transfer.if_infeasible)), transfer.priority,
-                    kContentKindNames.at(static_cast<int>(transfer.content)),
-                    format_node(scenario, transfer.ordered_by), format_csv_field(transfer.file.string()));
+    text += fmt::format(
+        "{},{},{},{},{},{},{},{},{},{},{},{}\n", to_seconds(transfer.time),
+        format_node(scenario, transfer.node), to_string(transfer.direction),
+        format_csv_field(transfer.stream), transfer.size_bytes, format_seconds(transfer.deadline),
+        kInfeasiblePolicyNames.at(static_cast<int>(transfer.if_infeasible)), transfer.priority,
+        kContentKindNames.at(static_cast<int>(transfer.content)), format_node(scenario, transfer.ordered_by),
+        format_csv_field(transfer.file.string()), format_csv_field(transfer.object));
   }
   return text;
 }

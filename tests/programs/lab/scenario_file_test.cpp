@@ -133,6 +133,22 @@ TEST(ScenarioFileTest, ErrorsNameTheFileLineAndCause) {
   }
 }
 
+TEST(ScenarioFileTest, PullsOfOneObjectShareTheirContent) {
+  const std::string text =
+      "time,node,direction,stream,size_bytes,object\n0,sat-01,pull,a,64,x\n0,sat-01,pull,a,64,\n"
+      "0,sat-01,pull,a,64,\n0,sat-01,pull,a,64,y\n0,sat-01,push,a,64,x\n";
+  const TemporaryDirectory directory;
+  write_scenario(read_with_file("transfers.csv", text + "0,sat-01,pull,b,64,x\n"), directory.get_path());
+  const Scenario scenario = read_scenario(directory.get_path());
+  std::vector<Bytes> contents(6, Bytes(64));
+  for (std::size_t index = 0; index < contents.size(); ++index)
+    ContentGenerator(scenario, index).fill_bytes(0, contents[index]);
+  EXPECT_EQ(contents[5], contents[0]);
+  EXPECT_EQ(std::set(contents.begin(), contents.end()).size(), 5U);
+  EXPECT_THAT(read_error_with_file("transfers.csv", text + "0,sat-01,pull,b,65,x\n"),
+              testing::EndsWith(":7: size_bytes=65 differs from 64 in an earlier row of object=x"));
+}
+
 TEST(ContentGeneratorTest, IsRandomAccessAndDiffersByRow) {
   for (const ContentKind kind : {ContentKind::kRandom, ContentKind::kText}) {
     const Scenario scenario{.transfers = {2, {.size_bytes = 300'001, .content = kind}}};
