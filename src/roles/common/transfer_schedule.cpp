@@ -252,6 +252,8 @@ void TransferSchedule::observe_contacts() {
   for (const NodeId station : peers_.get_open_peers()) {
     const LinkStatus link = link_.get_status(station);
     if (link.pass_holder != kNoNode) continue;  // Other sources can take that capacity.
+    if (!context_.link_obstacles.get_pass_grant(station).has_uplink)
+      last_short_pull_backlog_time_ = context_.get_time();  // Another source fills the uplink.
     contacts.push_back({station, now - peers_.get_state_age(station), link.send_rate, measure_uplink(link),
                         link.loss_fraction});
   }

@@ -6,14 +6,24 @@ namespace {
 constexpr Duration kBusyDemandInterval = 20ms;  // The next source must learn soon that the backlog has ended.
 constexpr Duration kIdleDemandInterval = 100ms;
 
+}  // namespace
+
+PassClaimant::PassClaimant(CustodyAgent& agent, const DownlinkSelector& downlink, const PullPlanner& pulls)
+    : agent_(agent), downlink_(downlink), pulls_(pulls) {
+  if (agent_.context.cluster.has_crosslinks()) update_timer_.arm_after(0s);
+}
+
 // A transfer waits for its predecessors, so the claim has the most urgent values among `entries`.
-std::optional<PassClaim> compute_claim(const std::vector<const CustodyEntry*>& entries, WallTime now) {
+std::optional<PassClaim> PassClaimant::compute_claim(const std::vector<const CustodyEntry*>& entries,
+                                                     WallTime now) {
   if (entries.empty()) return std::nullopt;
   PassClaim claim{.priority = INT32_MIN, .submission_time = WallTime::max()};
   for (const CustodyEntry* entry : entries)
     claim.priority = std::max(claim.priority, entry->manifest->priority);
   for (const CustodyEntry* entry : entries) {
-    claim.is_admitted |= entry->is_admitted;
+    if (entry->is_admitted && entry->manifest->deadline)
+      admitted_deadlines_[entry->id] = *entry->manifest->deadline;
+    claim.is_admitted |= admitted_deadlines_.contains(entry->id);
     if (entry->manifest->priority < claim.priority) continue;
     claim.submission_time = std::min(claim.submission_time, get_creation_time(entry->id));
     if (const std::optional<WallTime>& deadline = entry->manifest->deadline; deadline > now)
@@ -22,15 +32,11 @@ std::optional<PassClaim> compute_claim(const std::vector<const CustodyEntry*>& e
   return claim;
 }
 
-}  // namespace
-
-PassClaimant::PassClaimant(CustodyAgent& agent, const DownlinkSelector& downlink, const PullPlanner& pulls)
-    : agent_(agent), downlink_(downlink), pulls_(pulls) {
-  if (agent_.context.cluster.has_crosslinks()) update_timer_.arm_after(0s);
-}
-
 void PassClaimant::update_demand() {
   const WallTime now = agent_.get_wall_time();
+  std::erase_if(admitted_deadlines_, [&](const auto& item) {
+    return item.second < now || agent_.ledger.find_entry(item.first) == nullptr;
+  });
   const PassDemand demand{compute_claim(downlink_.list_waiting_pushes(), now),
                           compute_claim(pulls_.list_waiting_pulls(), now),
                           !agent_.ledger.get_entries().empty()};

@@ -12,11 +12,14 @@ class PassClaimant {
   PassClaimant(CustodyAgent& agent, const DownlinkSelector& downlink, const PullPlanner& pulls);
 
  private:
+  std::optional<PassClaim> compute_claim(const std::vector<const CustodyEntry*>& entries, WallTime now);
   void update_demand();
 
   CustodyAgent& agent_;
   const DownlinkSelector& downlink_;
   const PullPlanner& pulls_;
+  // Kept even if the schedule withdraws an admission: its cause may be the rate that another source took.
+  std::map<TransferId, WallTime> admitted_deadlines_;
   PassDemand demand_;
   Timer update_timer_{agent_.context.loop, [this] { update_demand(); }};
 };

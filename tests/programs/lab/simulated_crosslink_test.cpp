@@ -114,6 +114,43 @@ TEST_P(CompactCrosslinkTest, NoSourceTakesThePassFromItsHoldersAdmittedDeadline)
   EXPECT_EQ(metrics.missed_admitted_deadline_count, 0U);
 }
 
+TEST_P(CompactCrosslinkTest, BriefDropOfTheRateDoesNotCostAnAdmittedDeadlineItsPrecedence) {
+  add_transfer(add_chain(1).back(), 20s).priority = 9;
+  add_pass(kStation, 1s, 20s);
+  scenario.contacts.resize(3, scenario.contacts[0]);
+  scenario.contacts[0].end = scenario.contacts[1].start = 3s;
+  scenario.contacts[1].end = scenario.contacts[2].start = 4500ms;
+  scenario.contacts[1].downlink = BitRate::from_mbps(2);
+  add_transfer(kSatellite, 3s, 2s).deadline = 9s;
+  const Metrics metrics = run_fleet().metrics;
+  EXPECT_EQ(metrics.admitted_deadline_count, 1U);
+  EXPECT_EQ(metrics.missed_admitted_deadline_count, 0U);
+}
+
+struct SharedUplinkTest : SimulatedCrosslinkTest {
+  // A neighbor's older pull could fill the whole pass.
+  SharedUplinkTest() {
+    add_pass(kStation, 1s, 30s);
+    for (ScenarioContact* pass : {&scenario.plan[0], &scenario.contacts[0]})
+      pass->uplink = BitRate::from_mbps(8);
+    add_transfer(add_chain(1).back(), 35s, 0s, Direction::kPull);
+  }
+};
+OBT_TEST_BOTH_PROTOCOLS(SharedUplinkTest);
+
+TEST_P(SharedUplinkTest, HoldersPullMeetsItsAdmittedDeadline) {
+  add_transfer(kSatellite, 3s, 4s, Direction::kPull).deadline = 10s;
+  EXPECT_LT(get_visible_time(run_fleet(), 1), 8500ms);
+}
+
+TEST_P(SharedUplinkTest, AnotherSourcesTrafficDoesNotLowerTheCapacityForAdmission) {
+  add_transfer(kSatellite, 35s, 500ms, Direction::kPull).stream = "other";
+  ScenarioTransfer& pull = add_transfer(kSatellite, 3s, 10s, Direction::kPull);
+  pull.deadline = 17s;
+  pull.if_infeasible = InfeasiblePolicy::kRefuse;
+  EXPECT_LT(get_visible_time(run_fleet(), 2), 17s);
+}
+
 TEST_P(CompactCrosslinkTest, SecondSourceFillsWhatASlowCrosslinkLeaves) {
   add_transfer(add_chain(2, /*mbps=*/4).back(), 10s);
   add_transfer(add_chain(2).back(), 20s, 100ms);
@@ -194,6 +231,28 @@ TEST_P(CompactCrosslinkTest, WaitingSourceStillUsesItsOwnPassWithoutUplink) {
   add_transfer(kSatellite, 15s);
   add_transfer(source, 2s, 100ms);
   EXPECT_LT(get_visible_time(run_fleet(), 1), 8s);
+}
+
+TEST_P(CompactCrosslinkTest, SourceUsesAnotherPassOfTheStationWhileItsOwnIsMissedOrLate) {
+  const NodeId source = add_chain(1).back();
+  add_pass(kStation, 1s, 20s);
+  add_pass(kStation, 1s, 20s);
+  scenario.plan[1].node = scenario.contacts[1].node = source;
+  scenario.contacts[1].start = 11s;
+  add_transfer(source, 4s);
+  add_transfer(source, 500ms, 0s, Direction::kPull);
+  options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
+    if (context.get_time() != 18s) return;
+    EXPECT_TRUE(
+        std::ranges::any_of(nodes.at(source).get_engine().get_snapshot().links, [](const LinkStatus& link) {
+          return link.peer == kStation && link.state == ContactState::kOpen && link.pass_holder == kNoNode;
+        }));
+  };
+  add_transfer(source, 7s, 10s);
+  const Report report = run_fleet();
+  EXPECT_LT(get_visible_time(report, 0), 10s);
+  EXPECT_LT(get_visible_time(report, 1), 10s);
+  EXPECT_LT(get_visible_time(report, 2), 20s);
 }
 
 struct CrosslinkDiskLossTest : SimulatedCrosslinkTest {

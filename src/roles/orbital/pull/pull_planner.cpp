@@ -11,6 +11,7 @@ constexpr Duration kMinimumRefreshInterval = 100ms;
 constexpr Duration kWindowTime = 600ms;
 constexpr int kWindowRoundTrips = 6;
 constexpr std::uint64_t kMinimumWindowBytes = 2 * std::uint64_t{kMaximumSegmentBytes};
+constexpr Duration kUplinkHandoverTime = 200ms;  // Between two sources that share a pass.
 constexpr Duration kLagDuration = 2s;
 constexpr double kLaggingRateRatio = 0.25;  // Of the planned rate.
 constexpr std::size_t kMaximumRepeatedRequests = 128;
@@ -53,11 +54,21 @@ std::vector<const CustodyEntry*> PullPlanner::list_waiting_pulls() const {
   std::vector<const CustodyEntry*> pulls;
   for (const TransferId& id : next_pull_ids_) {
     const CustodyEntry* entry = ledger_.find_entry(id);
-    if (entry != nullptr && !entry->is_closed() && space_.is_reserved(id) &&
-        !(get_missing_ranges(*entry) - unite_grants(id, kNoNode)).empty())
-      pulls.push_back(entry);
+    if (entry != nullptr && needs_uplink(*entry)) pulls.push_back(entry);
   }
   return pulls;
+}
+
+// False once the rest of the pull is demanded and will arrive before another source can use the uplink.
+bool PullPlanner::needs_uplink(const CustodyEntry& entry) const {
+  if (entry.is_closed() || !space_.is_reserved(entry.id)) return false;
+  const IntervalSet missing = get_missing_ranges(entry);
+  std::uint64_t handover_bytes = 0;
+  for (const auto& [station, grant] : grants_) {
+    if (grant.ranges.contains(entry.id))
+      handover_bytes += compute_capacity_bytes(link_.get_status(station).receive_rate, kUplinkHandoverTime);
+  }
+  return missing.count_bytes() > handover_bytes || !(missing - unite_grants(entry.id, kNoNode)).empty();
 }
 
 bool PullPlanner::lacks_gateway(NodeId station) const {
@@ -170,12 +181,17 @@ IntervalSet PullPlanner::unite_grants(const TransferId& id, NodeId excluded_stat
 }
 
 Demand PullPlanner::compute_demand(NodeId station, const std::vector<CustodyEntry*>& pulls) {
+  const bool has_uplink = context_.link_obstacles.get_pass_grant(station).has_uplink;
+  // A demand covers seconds of the uplink, so the station must not finish it while another source has the
+  // pass.
+  for (const CustodyEntry* entry : pulls) {
+    if (!has_uplink && needs_uplink(*entry)) grants_[station].ranges.erase(entry->id);
+  }
   std::map<TransferId, IntervalSet> previous_grants = std::exchange(grants_[station].ranges, {});
   grants_[station].is_without_gateway = lacks_gateway(station);
   Demand demand{.orbital_node = context_.self};
   const auto held_digests = space_.list_digests(kMaximumHeldDigests);
-  std::uint64_t window_bytes =
-      context_.link_obstacles.get_pass_grant(station).has_uplink ? compute_window_bytes(station) : 0;
+  std::uint64_t window_bytes = has_uplink ? compute_window_bytes(station) : 0;
   std::vector<DemandItem> reply_items;
   for (CustodyEntry* entry : pulls) {
     DemandItem item{.id = entry->id, .is_reply_demanded = queue_.get_needs(entry->id).needs_reply};

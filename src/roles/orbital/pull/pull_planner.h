@@ -28,6 +28,7 @@ class PullPlanner {
   };
 
   void handle_contact_state(NodeId station, ContactState state);
+  bool needs_uplink(const CustodyEntry& entry) const;
   bool lacks_gateway(NodeId station) const;
   bool is_stalled(NodeId station) const;
   void schedule_update(bool is_urgent);

@@ -1,5 +1,6 @@
 #include "transport/link/relay/source_circuits.h"
 
+#include <bit>
 #include <set>
 
 namespace obt {
@@ -11,6 +12,16 @@ constexpr Duration kContactOpeningTimeout = 3s;
 constexpr Duration kShortBackoff = 250ms;
 constexpr Duration kUnansweredBackoff = 20s;  // The grant of a source that is not answered is wasted.
 constexpr Duration kOwnPassMargin = 100ms;
+constexpr Duration kOwnPassProbeDuration = 500ms;
+constexpr int kProbeDurationsPerInterval = 16;
+
+// A planned pass may be missed or late, and a relayed contact with its station would hide it. So the node
+// probes for it at doubling intervals, up to a limit. A pass without an uplink never answers.
+bool is_own_pass_probed(const PlannedWindow& window, WallTime wall_time) {
+  const std::uint64_t index = std::max<Duration>(wall_time - window.start, 0s) / kOwnPassProbeDuration;
+  return window.receive_rate == BitRate{} || std::has_single_bit(index) ||
+         index % kProbeDurationsPerInterval == 0;
+}
 
 }  // namespace
 
@@ -45,11 +56,14 @@ bool SourceCircuits::is_usable(const PassRoute& route) const {
   const NodeConfig* station = environment_.cluster.find_node(route.station);
   if (route.hops.empty() || station == nullptr || station->role != Role::kStation) return false;
   const LinkStatus link = stations_.get_status(route.station);
-  if (link.state != ContactState::kClosed && link.pass_holder == kNoNode) return false;
   const WallTime wall_time = environment_.loop.get_wall_time();
   const std::optional<PlannedWindow> window =
       stations_.get_context().windows->find_nearest_window(route.station, wall_time);
-  if (window && window->get_distance(wall_time) <= kOwnPassMargin) return false;
+  const bool is_planned = window && window->get_distance(wall_time) <= kOwnPassMargin;
+  if (is_planned && is_own_pass_probed(*window, wall_time)) return false;
+  if (link.pass_holder == kNoNode &&
+      (link.state == ContactState::kOpen || (link.state == ContactState::kBlind && !is_planned)))
+    return false;
   const auto backoff = backoffs_.find(route.station);
   return backoff == backoffs_.end() || backoff->second.hops != route.hops ||
          backoff->second.end_time <= environment_.loop.get_time();
