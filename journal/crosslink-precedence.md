@@ -17,6 +17,6 @@ Withdrawing a demand wastes the partial bundles in flight. Simulated, once each:
 | Pulls of five sources | Efficiency before; after | Duplicates after | Completion before | After |
 |---|---|---|---|---|
 | 5 of 7 MB | 0.864; 0.890 | 0.4% | mean 27.0 s | mean 21.6 s |
-| 25 of 1 MB, the source changing with each | 0.798; 0.782 | 0.7% | mean 16.5 s, out of order | mean 15.5 s, oldest first |
+| 25 of 1 MB, the source changing with each | 0.798; 0.782 | 0.7% | mean 16.6 s, out of order | mean 15.5 s, oldest first |
 
 Probing is a compromise. A session for each route would need none, and would also find an unplanned own pass behind a relayed contact, which still stays hidden.

@@ -4,6 +4,7 @@ import collections
 import csv
 import json
 
+import pytest
 from lab_support import run_obt, write_scenario, write_table
 
 
@@ -71,3 +72,21 @@ def test_push_and_pull_cross_two_relays_and_survive_a_restart_of_one(tmp_path):
     run_obt("lab", "run", scenario, "--output", tmp_path / "output")
     report = json.loads((tmp_path / "output" / "report.json").read_text())
     assert [row["state"] for row in report["rows"]] == ["visible", "visible"]
+
+
+@pytest.mark.xfail(strict=True, reason="A relayed contact hides an unplanned pass over the same station")
+def test_source_leaves_a_slow_relay_for_its_own_unplanned_pass(tmp_path):
+    scenario = write_scenario(
+        tmp_path / "scenario",
+        nodes=("sat-01", "sat-02", "gs-01", "archive-1"),
+        contacts=("sat-01,gs-01,0,16,20,10,2,10,1", "sat-02,gs-01,3,16,20,10,2,10,1"),
+        transfers=("0,sat-02,push,checkpoints,8000000",),
+        duration_s=16,
+    )
+    header = "node,station,start,end,downlink_mbps,uplink_mbps"
+    write_table(scenario / "plan.csv", header, ["sat-01,gs-01,0,16,20,10"])
+    header = "node,peer,start,end,mbps,loss_percent,delay_ms"
+    write_table(scenario / "crosslinks.csv", header, ["sat-01,sat-02,0,16,1,0,5"])
+    run_obt("lab", "simulate", scenario, "--output", tmp_path / "output")
+    report = json.loads((tmp_path / "output" / "report.json").read_text())
+    assert report["rows"][0]["state"] == "visible"
