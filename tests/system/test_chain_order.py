@@ -1,11 +1,15 @@
 """The order of pushes across lost disks, with wrong clocks."""
 
+from pathlib import Path
+
 import pytest
-from archive_cluster import archive_cluster  # noqa: F401
+from archive_cluster import archive_cluster, copy_path, remove_path  # noqa: F401
+from backup_support import copy_archive, restore_on_empty_gateway
 from lab_support import wait_until
 
 pytestmark = pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
 DAY_S = 86_400
+OLD_FILE_KEY = Path("objects/sat-01/s/00000002/old")
 
 
 @pytest.fixture
@@ -146,7 +150,8 @@ def test_old_disk_that_returns_briefly_does_not_provide_the_latest_file(cluster,
     check_retention(cluster, s="new")
 
 
-def test_file_of_an_old_disk_whose_clock_is_behind_displaces_no_newer_file(cluster, tmp_path):
+def replace_disk_with_older_one(cluster, tmp_path):
+    """Publishes "new". Returns the pending push of "old", whose disk the stopped sat-01 then has."""
     directory = cluster.get_data_directory("sat-01")
     cluster.kill_nodes("gs-01")
     cluster.wipe_node("sat-01")
@@ -158,6 +163,11 @@ def test_file_of_an_old_disk_whose_clock_is_behind_displaces_no_newer_file(clust
     cluster.publish_file("new")
     cluster.wipe_node("sat-01")
     (tmp_path / "first_disk").rename(directory)
+    return old
+
+
+def test_file_of_an_old_disk_whose_clock_is_behind_displaces_no_newer_file(cluster, tmp_path):
+    old = replace_disk_with_older_one(cluster, tmp_path)
     cluster.start_nodes("sat-01", clock_offset_s=-DAY_S)
     assert wait_for_outcome(cluster, old) == "visible"
     check_retention(cluster, s="new")
@@ -166,3 +176,35 @@ def test_file_of_an_old_disk_whose_clock_is_behind_displaces_no_newer_file(clust
     cluster.publish_file("newest")
     check_retention(cluster, s="newest")
     assert cluster.list_files() == {3: "newest"}
+
+
+def test_order_stays_unproven_if_only_the_orbital_node_has_the_outcome(cluster, tmp_path):
+    old = replace_disk_with_older_one(cluster, tmp_path)
+    copy_archive(cluster, tmp_path / "backup")
+    cluster.start_nodes("sat-01", clock_offset_s=-DAY_S)
+    cluster.wait_for_file(old)
+    copy_path(cluster.store / OLD_FILE_KEY, tmp_path / "old-file")
+    restore_on_empty_gateway(cluster, tmp_path / "backup")
+    copy_path(tmp_path / "old-file", cluster.store / OLD_FILE_KEY)
+    cluster.accept_rollback()
+    cluster.publish_file("after-restore", stream="other")
+    assert wait_for_outcome(cluster, old) == "visible"
+    check_retention(cluster, s="new")
+
+
+def test_order_stays_unproven_if_a_lost_file_is_published_again(cluster, tmp_path):
+    old = replace_disk_with_older_one(cluster, tmp_path)
+    # The gateway decides the chain, but cannot publish its file until sat-01 has stopped again.
+    foreign_file = cluster.store / OLD_FILE_KEY.parent / "foreign"
+    copy_path(tmp_path / "new", foreign_file)
+    cluster.start_nodes("sat-01", clock_offset_s=-DAY_S)
+    wait_until(lambda: "publication_blocked" in cluster.list_problem_kinds())
+    cluster.kill_nodes("sat-01")
+    foreign_file.unlink()
+    assert wait_for_outcome(cluster, old) == "visible"
+    remove_path(cluster.store / OLD_FILE_KEY.parent)
+    cluster.run_command("archive-1", "archive", "accept")
+    wait_until(lambda: cluster.get_status(old)["state"] == "failed")
+    cluster.start_nodes("sat-01")
+    assert wait_for_outcome(cluster, old) == "visible"
+    check_retention(cluster, s="new")

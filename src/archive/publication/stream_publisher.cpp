@@ -354,19 +354,23 @@ void StreamPublisher::prepend_unordered_candidates(std::vector<Candidate>& candi
       continue;
     }
     const std::uint64_t sequence = transfer.missing_sequence;
+    // A push that regains its sequence number has no more proof of its order than at its first publication.
+    const bool is_adopted = node_.chains.has_verdict(transfer.manifest.position.chain, ChainVerdict::kAdopt);
     // The store may have the push's file, and have lost only its record.
     const std::uint64_t passed_sequence = infer_lost_sequence(transfer.manifest);
     if (sequence == 0 && passed_sequence > 0) {
       const std::optional<bool> is_same_file = compare_with_reserved_file(transfer, passed_sequence);
       if (!is_same_file.has_value()) break;
       if (*is_same_file) {
-        unordered.push_back({{*id++, passed_sequence}, DecisionKind::kPublish});
+        unordered.push_back({{*id++, passed_sequence, is_adopted}, DecisionKind::kPublish});
         continue;
       }
     }
     if (!advance_staging(transfer, sequence, load)) break;
-    if (transfer.object)
-      unordered.push_back({{*id, sequence}, sequence > 0 ? DecisionKind::kPublish : DecisionKind::kRecover});
+    if (transfer.object) {
+      unordered.push_back(sequence > 0 ? Candidate{{*id, sequence, is_adopted}, DecisionKind::kPublish}
+                                       : Candidate{{*id}, DecisionKind::kRecover});
+    }
     ++id;
   }
   candidates.insert(candidates.begin(), unordered.begin(), unordered.end());

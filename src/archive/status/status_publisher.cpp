@@ -202,6 +202,7 @@ void StatusPublisher::send_final_notice(NodeId recipient, const TransferId& id) 
   if (status->direction == Direction::kPush && !status->path.empty() && notice.receipt &&
       Path(notice.receipt->log).filename() != status->node_name)
     notice.node_name = status->node_name;
+  notice.is_order_unproven = status->is_order_unproven;
   if (!issue_receipt || notice.receipt) router_.send_message(recipient, notice, kPiggybackDelay);
 }
 

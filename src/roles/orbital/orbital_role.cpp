@@ -186,6 +186,7 @@ void OrbitalRole::apply_final_notice(const FinalNotice& notice) {
   if (entry->direction == Direction::kPush) {
     TransferStatus status = describe_manifest(*entry->manifest);
     if (status.abandoned_by.empty()) status.abandoned_by = notice.abandoned_by;
+    status.is_order_unproven = notice.is_order_unproven;
     // During a rename, the gateway that published the file may have had another name for this node.
     if (notice.receipt &&
         (notice.state == TransferState::kVisible || notice.state == TransferState::kRecovered))
