@@ -320,6 +320,13 @@ void PublishedFiles::visit_contradicted_files(CatalogQuery query, const BatchVis
     mark_absent_files(page.statuses);
     std::erase_if(page.statuses,
                   [&](const TransferStatus& file) { return file.is_deleted == query.is_deleted; });
+    if (query.direction == Direction::kPush && query.is_deleted == false && !page.statuses.empty()) {
+      // A deletion is recorded before its removal, so this read finds each that overlaps the scan.
+      apply_new_deletions();
+      std::erase_if(page.statuses, [&](const TransferStatus& file) {
+        return catalog_.read_status(file.id).value_or(file).is_deleted;
+      });
+    }
     if (!page.statuses.empty()) visitor(std::move(page.statuses));
   }
 }

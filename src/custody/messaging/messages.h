@@ -225,7 +225,7 @@ struct FinalNotice {
   WallTime time;
   std::optional<Receipt> receipt;  // From a gateway: of the log that has the outcome, at or after its record.
   std::string abandoned_by;
-  std::string node_name;  // In the path of a published push. Empty: the name of the receipt's log.
+  std::string node_name;           // In the path of a published push. Empty: the name of the receipt's log.
   bool is_order_unproven = false;  // The orbital node reports it with the outcome after a restore.
 
   OBT_FIELDS(id, orbital_node, state, sequence, time, receipt, abandoned_by, node_name, is_order_unproven)

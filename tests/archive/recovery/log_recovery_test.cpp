@@ -97,6 +97,24 @@ struct SharedPathTest : RestatementTest {
 
 using RetentionTest = SharedPathTest;
 
+TEST_F(RetentionTest, FileThatAnotherGatewayDeletesDuringTheScanHasNotVanished) {
+  constexpr std::size_t kVanishedCount = 1000;  // They fill the first page, and `stored` is on the second.
+  for (std::uint64_t number = 3; number < 3 + kVanishedCount; ++number) {
+    TransferStatus file = create_status(number, "vanished");
+    file.sequence = number;
+    catalog.set_status(file);
+  }
+  add_statuses({stored});
+  std::size_t file_count = 0;
+  files.visit_vanished_files({.direction = Direction::kPush}, [&](const auto& vanished_files) {
+    if (std::exchange(file_count, file_count + vanished_files.size()) > 0) return;
+    const std::string key = format_file_key(stored);
+    RecordLog(*store, kDeletionLogKey).append_record({}, DeletionRecord{{stored.id}, {key}});
+    store->remove_object(key);
+  });
+  EXPECT_EQ(file_count, kVanishedCount);
+}
+
 TEST_F(RetentionTest, HashesOneFileAndOnlyIfAnotherExpires) {
   add_statuses({stored, create_file(3, 2), create_file(4, 3)});
   const auto count_hashed_blocks = [&](const RetentionRule& rule) {
