@@ -242,6 +242,10 @@ class CatalogDatabase::Connection {
 
   SQLite::Database database;
 
+  bool has_deletion(const TransferId& id) {
+    return select_integer("SELECT 1 FROM deletions WHERE id = ?", id) != 0;
+  }
+
  private:
   static void bind_value(SQLite::Statement& statement, int index, const std::string& text) {
     statement.bind(index, text);
@@ -297,10 +301,6 @@ class CatalogDatabase::Connection {
     return row.ends_loss && (has_stored_state(cursor, TransferState::kFailed) ||
                              (row.status.state == TransferState::kVisible && !has_deletion(row.status.id) &&
                               has_stored_state(cursor, TransferState::kAbandoned)));
-  }
-
-  bool has_deletion(const TransferId& id) {
-    return select_integer("SELECT 1 FROM deletions WHERE id = ?", id) != 0;
   }
 
   void write_row(CatalogRow row) {
@@ -421,6 +421,10 @@ CatalogCounts CatalogDatabase::read_counts() {
 
 std::optional<TransferStatus> CatalogDatabase::read_status(const TransferId& id) {
   return run_reader([&](Connection& connection) { return connection.select_status("id = ?", id); });
+}
+
+bool CatalogDatabase::has_deletion(const TransferId& id) {
+  return run_reader([&](Connection& connection) { return connection.has_deletion(id); });
 }
 
 std::optional<TransferStatus> CatalogDatabase::read_by_idempotency_key(const std::string& key) {

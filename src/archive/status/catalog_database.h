@@ -38,6 +38,7 @@ class CatalogDatabase {
   std::uint64_t read_position(const std::string& source);  // 0 if it was never set.
   CatalogCounts read_counts();
   std::optional<TransferStatus> read_status(const TransferId& id);
+  bool has_deletion(const TransferId& id);  // It can precede the transfer's row.
   std::optional<TransferStatus> read_by_idempotency_key(const std::string& key);
   // At most query.limit matches, by descending id.
   std::vector<TransferStatus> list_statuses(const CatalogQuery& query);

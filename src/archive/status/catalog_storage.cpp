@@ -252,8 +252,11 @@ std::optional<TransferStatus> Catalog::read_newer_status(CatalogDatabase& databa
 
 void Catalog::merge_stored_status(TransferStatus& status) const {
   try {
-    run_on_database(
-        [&](CatalogDatabase& database) { status = read_newer_status(database, status).value_or(status); });
+    run_on_database([&](CatalogDatabase& database) {
+      status = read_newer_status(database, status).value_or(status);
+      // Another gateway can delete a file before this one has committed its outcome.
+      if (is_final(status.state) && !status.is_deleted) status.is_deleted = database.has_deletion(status.id);
+    });
   } catch (const Error&) {
     if (is_final(status.state)) throw;
   }

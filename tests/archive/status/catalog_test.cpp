@@ -211,7 +211,14 @@ TEST_F(CatalogTest, StoredPublicationPrecedesAPendingStatus) {
   EXPECT_EQ(catalog->get_counts().by_state[TransferState::kQueued], 0);
 }
 
-// Expected to fail. The owner's mirrored status arrives after this gateway has indexed the publication.
+// The loop does not run, so the database has no row for the push when it records the deletion.
+TEST_F(CatalogTest, DeletionAppliesToAnUncommittedOutcome) {
+  catalog->set_status(make_status(1, TransferState::kVisible));
+  catalog->apply_change({.deleted_ids = {{1, 0}}});
+  EXPECT_TRUE(catalog->read_status({1, 0}).value().is_deleted);
+}
+
+// The owner's mirrored status arrives after this gateway has indexed the publication.
 TEST_F(CatalogTest, LateMirroredStatusDoesNotListAVisiblePushAsPending) {
   TransferStatus outcome = make_status(1, TransferState::kVisible);
   outcome.path = "/new/objects/sat/a/00000001/file";
