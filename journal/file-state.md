@@ -28,3 +28,7 @@ length is found only by `verify` and `prune`.
 between it and a batch that is already open. That is by reading; the run was not repeated. The manual now says so.
 
 **Tests.** `FileStateTest` crosses the store's faults with release, `rm`, an interrupted `rm` and `prune`. `test_file_states.py` crosses them with a running, paused and restarted gateway, and checks the satellite's copy and repairs.
+
+**Found by a later tester.** Under concurrent `prune` and gateway pauses, `verify` and `prune --vanished` named files that the other gateway had deleted. No file was lost.
+The scan for vanished files read the deletions only before the objects, and a deletion did not apply to an outcome that the catalog had yet to write. Both are fixed.
+The length check misses a directory's member that is truncated within its last 512-byte block, because the tar archive keeps its length. That is an expected failure in `test_file_states.py`.

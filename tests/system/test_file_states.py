@@ -7,7 +7,7 @@ import signal
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
 from archive_cluster import copy_path, remove_path
-from command_support import open_connection, send_request
+from command_support import open_connection, push_path, send_request
 from lab_support import wait_until
 from test_store_restore import publish_without_telling_the_node
 
@@ -116,3 +116,20 @@ def test_deleted_push_is_released_and_not_published_again(cluster, gateway):
     wait_until(lambda: is_released(cluster, transfer))
     cluster.publish_file("c")
     assert not (cluster.store / KEY).exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tar archive keeps its padded length")
+@on_directory_store
+def test_satellite_keeps_a_directory_whose_small_member_is_truncated(cluster, tmp_path):
+    (tmp_path / "checkpoint").mkdir()
+    (tmp_path / "checkpoint/metadata").write_bytes(os.urandom(300))
+    cluster.kill_nodes("archive-1")
+    transfer = push_path(cluster, tmp_path / "checkpoint", stream="s")
+    wait_until(lambda: cluster.get_status(transfer, "sat-01")["custody_bytes"] > 0)
+    cluster.kill_nodes("sat-01")
+    cluster.start_nodes("archive-1")
+    wait_until(lambda: cluster.get_status(transfer).get("state") == "visible")
+    os.truncate(cluster.store / "objects/sat-01/s/00000001/checkpoint/metadata", 1)
+    cluster.start_nodes("sat-01")
+    wait_until(lambda: is_released(cluster, transfer) or "release_blocked" in cluster.list_problem_kinds())
+    assert not is_released(cluster, transfer)

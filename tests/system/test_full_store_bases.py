@@ -95,3 +95,15 @@ def test_base_without_a_record_stays_if_it_is_the_only_copy(fleet, tmp_path):
     fleet.wait_for_file(push_path(fleet, write_checkpoint(tmp_path, 3), stream="s"))
     wait_until(lambda: not obsolete_base.exists())
     assert only_copy.exists()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it takes effect, but reports a later failed write"
+)
+def test_accept_succeeds_in_a_full_store(mount_disk, fleet):
+    mount_shared_disk(mount_disk, fleet, 100)
+    fleet.start_nodes(*fleet.nodes)
+    fleet.publish_file("a")
+    shutil.rmtree(fleet.directory / "disk/archive/objects/sat-01/s")
+    fill_disk(fleet.directory / "disk")
+    fleet.run_command("archive-1", "archive", "accept")
