@@ -22,16 +22,35 @@ def is_in_contact(cluster, node, peer):
     return any(link["peer"] == peer and link["state"] == "open" for link in links)
 
 
-@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
-def test_published_push_is_not_sent_again_after_restarts_without_the_store(cluster):
+def publish_and_unmount_store(cluster):
+    """Stops every node. Returns a published push of which the satellite has not heard."""
     cluster.publish_file("a")
     transfer = publish_without_telling_the_node(cluster, "b")
     wait_until(lambda: not cluster.get_status(transfer, "gs-01"))
     cluster.kill_nodes("gs-01", "archive-1")
     cluster.store.rename(cluster.directory / "unmounted")
     cluster.store.mkdir()
+    return transfer
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, reason="a satellite repairs at once if its station has no gateway yet"
+)
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_published_push_is_not_sent_again_after_simultaneous_restarts_without_the_store(cluster):
+    publish_and_unmount_store(cluster)
+    cluster.start_nodes("gs-01", "archive-1", "sat-01")
+    end_time = time.monotonic() + 60
+    while time.monotonic() < end_time:
+        if count_repair_bytes(cluster) > 0:
+            pytest.fail("sat-01 has sent acknowledged bytes again")
+        time.sleep(0.2)
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_published_push_is_not_sent_again_after_restarts_without_the_store(cluster):
+    transfer = publish_and_unmount_store(cluster)
     cluster.start_nodes("gs-01", "archive-1")
-    # A satellite repairs at once if its station has no gateway to ask.
     wait_until(
         lambda: "store_empty" in cluster.list_problem_kinds() and is_in_contact(cluster, "gs-01", "archive-1")
     )
