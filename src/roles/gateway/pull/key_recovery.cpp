@@ -4,6 +4,7 @@
 
 #include "archive/shards/shard_records.h"
 #include "archive/status/status_text.h"
+#include "roles/common/pull/messages.h"
 #include "roles/gateway/pull/pull_log.h"
 
 namespace obt {

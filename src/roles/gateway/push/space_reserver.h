@@ -5,6 +5,7 @@
 
 #include "archive/publication/publisher.h"
 #include "custody/ledger/ledger.h"
+#include "custody/messaging/messages.h"
 
 namespace obt {
 
