@@ -24,7 +24,7 @@ A missing `#include` can now go unnoticed; `-DUNITY_UNITS=OFF` shows it.
 **Layout.** The 29 libraries became nine. `push/` and `pull/` had each been split by role inside, and no file of one role included another role's except in three places, so they were regrouped as `roles/orbital`, `station` and `gateway`.
 The review's sketch had `messaging` in `transport/`, but it depends on the custody store, so it is in `custody/`. `status/` is in `archive/` until deletions stop using its catalog.
 
-**A later check.** With the outbox and crosslinks added, a fresh clone took 21.9 CPU-minutes (58 s on 32 idle cores), and its largest compiler process 1.2 GiB. Two files already lacked an `#include`.
+**A later check.** With the outbox and crosslinks added, a fresh clone took 21.9 CPU-minutes (58 s on 32 idle cores), and its largest compiler process 1.2 GiB. Four files already lacked an `#include`.
 
 **CI.** It took about 50 minutes with its stages in sequence. It now builds one old release instead of two, runs the linters and the other builds at low priority beside the system tests, and starts the largest
 test files first: with the default order, one file of 70 tests ran alone for the last five minutes. One run then took 1,245 s, on a machine that had other work. The system tests are 563 s of that.

@@ -1,5 +1,8 @@
 #include "programs/cli/watch/checkpoint_scan.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <cstring>
 #include <deque>
 
