@@ -16,8 +16,15 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-from data_path import read_cpu_seconds, wait_until
-from node_processes import OBT, REPOSITORY, ApiConnection, read_memory_mebibytes, start_lab_cluster
+from node_processes import (
+    OBT,
+    REPOSITORY,
+    ApiConnection,
+    read_cpu_seconds,
+    read_memory_mebibytes,
+    start_lab_cluster,
+    wait_until,
+)
 from scenario_files import TRANSFER_HEADER, format_node, read_rows, write_contacts, write_lines
 
 ROLES = {"sat": "orbital", "gs-0": "station", "gs-1": "station", "archive": "archive"}

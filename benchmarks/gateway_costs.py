@@ -23,8 +23,15 @@ from pathlib import Path
 from typing import IO, Any
 
 from checkpoint_series import hash_files
-from data_path import find_free_address, read_cpu_seconds, wait_until
-from node_processes import OBT, REPOSITORY, ApiConnection, read_memory_mebibytes
+from node_processes import (
+    OBT,
+    REPOSITORY,
+    ApiConnection,
+    find_free_address,
+    read_cpu_seconds,
+    read_memory_mebibytes,
+    wait_until,
+)
 from s3_relay import S3Relay
 from scenario_files import PLAN_HEADER
 

@@ -2,15 +2,19 @@
 
 import http.client
 import json
+import os
 import re
+import socket
 import subprocess
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 OBT = REPOSITORY / "build" / "obt"
+WAIT_TIMEOUT_SECONDS = 900
 
 
 class ApiConnection:
@@ -45,3 +49,22 @@ def start_lab_cluster(binary: Path, scenario_directory: Path, output_directory: 
 def read_memory_mebibytes(process_id: int, field: str) -> float:
     """`field` is a field of /proc/PID/status, such as VmRSS."""
     return int(re.findall(rf"{field}:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[0]) / 1024
+
+
+def read_cpu_seconds(process_id: int) -> float:
+    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def find_free_address(socket_type: socket.SocketKind) -> str:
+    with socket.socket(type=socket_type) as probe:
+        probe.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{probe.getsockname()[1]}"
+
+
+def wait_until(condition: Callable[[], bool], interval_seconds: float = 0.05) -> None:
+    deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"a condition was not met within {WAIT_TIMEOUT_SECONDS} s")
+        time.sleep(interval_seconds)

@@ -15,8 +15,7 @@ import tempfile
 from pathlib import Path
 
 import planning_cases
-from data_path import wait_until
-from node_processes import OBT, REPOSITORY
+from node_processes import OBT, REPOSITORY, wait_until
 from scenario_files import write_lines
 
 PULL_COUNT = 100

@@ -14,10 +14,9 @@ from pathlib import Path
 from typing import Any
 
 from checkpoint_series import hash_files
-from data_path import read_cpu_seconds
 from directory_benchmark import write_files
 from idle_fleet import read_process_id, read_thread_cpu_seconds
-from node_processes import ApiConnection, read_memory_mebibytes, start_lab_cluster
+from node_processes import ApiConnection, read_cpu_seconds, read_memory_mebibytes, start_lab_cluster
 from planning_cases import GEOMETRIES, PASSES_ARGUMENTS, SCHEDULE_ARGUMENTS, run_planner, write_case
 from queue_scaling import BATCH_SIZE, create_item
 from scenario_files import TRANSFER_HEADER, format_node, read_rows, write_contacts, write_lines
