@@ -17,6 +17,7 @@ from fleet_records import Record
 UPLINK_MBPS = 20
 PASS_SECONDS = (6, 10)
 DRIFT_PROBABILITY = 0.3
+SLOT_GAP_SECONDS = 2
 
 
 class Contact(NamedTuple):
@@ -43,13 +44,17 @@ class FleetLayout:
         orbital_nodes = self.add_nodes("orbital", "sat")
         stations = self.add_nodes("station", "gs")
         self.add_nodes("archive", "archive")
-        self.contacts = [
-            contact
-            for index, node in enumerate(orbital_nodes)
-            for contact in self.draw_contacts(
-                node, stations, stations[index * len(stations) // len(orbital_nodes)]
-            )
-        ]
+        self.start_time = time.time() + options.start_delay
+        if options.slot:
+            self.contacts = list(self.assign_slots(orbital_nodes, stations))
+        else:
+            self.contacts = [
+                contact
+                for index, node in enumerate(orbital_nodes)
+                for contact in self.draw_contacts(
+                    node, stations, stations[index * len(stations) // len(orbital_nodes)]
+                )
+            ]
         # A pair without contacts needs a link too, or its nodes would reach each other directly.
         self.links = {pair: self.draw_link(*pair) for pair in itertools.product(orbital_nodes, stations)}
 
@@ -75,7 +80,7 @@ class FleetLayout:
 
     def draw_contacts(self, node: str, stations: list[str], station: str) -> Iterator[Contact]:
         """Starts at `station`. Later passes prefer the stations with a low index."""
-        start_time = time.time()
+        start_time = self.start_time
         plan_end_time = start_time + self.options.duration
         if not self.options.gap:
             yield Contact(node, station, start_time, plan_end_time)
@@ -86,6 +91,17 @@ class FleetLayout:
             yield Contact(node, station, start_time, end_time)
             start_time = end_time + self.options.gap * self.generator.uniform(0.1, 1.9)
             station = self.generator.choices(stations, weights)[0]
+
+    def assign_slots(self, orbital_nodes: list[str], stations: list[str]) -> Iterator[Contact]:
+        """Keeps every station busy. Each node gets two consecutive slots, at different stations."""
+        groups = [
+            orbital_nodes[index:][: len(stations)] for index in range(0, len(orbital_nodes), len(stations))
+        ]
+        for slot_index in range(int(self.options.duration / self.options.slot)):
+            start_time = self.start_time + slot_index * self.options.slot
+            for index, node in enumerate(groups[slot_index // 2 % len(groups)]):
+                station = stations[(index + slot_index) % len(stations)]
+                yield Contact(node, station, start_time, start_time + self.options.slot - SLOT_GAP_SECONDS)
 
     def draw_drift(self) -> float:
         has_drift = self.options.gap and self.generator.random() < DRIFT_PROBABILITY
@@ -111,6 +127,7 @@ class FleetLayout:
                 "loss-percent": self.generator.uniform(3, 8),
                 "burst-packets": self.generator.choice((1, 1, 4)),
                 "delay-ms": self.generator.uniform(20, 40),
+                "mtu": self.options.mtu,
                 "seed": self.generator.getrandbits(31),
             },
         }
@@ -155,7 +172,15 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--gap", type=float, default=0, help="mean seconds between passes; 0: one long contact"
     )
-    parser.add_argument("--duration", type=float, default=1800, help="the plan's length in seconds from now")
+    parser.add_argument(
+        "--slot", type=float, help="the seconds of a pass, if the nodes take turns at the stations"
+    )
+    parser.add_argument("--start-delay", type=float, default=0, help="the seconds until the plan starts")
+    parser.add_argument("--duration", type=float, default=1800, help="the plan's length in seconds")
+    parser.add_argument("--mtu", type=int, default=1500, help="of the emulated links")
+    parser.add_argument(
+        "--no-format", action="store_true", help="leave `obt archive format` to the archive hosts"
+    )
     parser.add_argument("--seed", type=int, required=True)
     return parser.parse_args()
 
@@ -167,7 +192,7 @@ def main() -> None:
     options.cluster.write_text(layout.format_cluster())
     options.cluster.with_name("plan.csv").write_text(layout.format_plan())
     options.cluster.with_name("links.json").write_text(json.dumps(list(layout.get_emulated_links().values())))
-    for command in (["keygen"], ["archive", "format"]):
+    for command in [["keygen"]] + ([] if options.no_format else [["archive", "format"]]):
         subprocess.run(
             [options.obt, *command, "--cluster", options.cluster], check=True, stdout=subprocess.DEVNULL
         )
