@@ -1,5 +1,6 @@
 #include "archive/object_store/object_store.h"
 
+#include "format/content/payload/part_index.h"
 #include "format/manifest/base_file.h"
 
 namespace obt {
@@ -19,6 +20,24 @@ bool ObjectStore::create_records(const std::vector<std::pair<std::string, Bytes>
   bool is_created = false;
   for (const auto& [key, bytes] : records) is_created = create_record(key, bytes);
   return is_created;
+}
+
+StagedObject ObjectStore::stage_copy(const std::string& staging_name, const ObjectDescriptor& descriptor,
+                                     const StagedObject& source, std::uint64_t size_bytes) {
+  constexpr std::size_t kConcurrentPartCount = 8;
+  const std::unique_ptr<ObjectWriter> writer = begin_object(staging_name, descriptor);
+  writer->set_final_size(size_bytes);
+  const std::uint64_t part_bytes = compute_part_bytes(size_bytes);
+  std::atomic<std::uint64_t> next_offset = 0;
+  run_jobs(std::vector<BlockingJob>(kConcurrentPartCount, [&] {
+    for (std::uint64_t offset = 0; (offset = next_offset.fetch_add(part_bytes)) < size_bytes;) {
+      const Buffer part = Buffer::allocate(std::min(part_bytes, size_bytes - offset));
+      read_range(source.descriptor.key, offset, part.get_view());
+      writer->write_part(offset / part_bytes, offset, part.get_view());
+    }
+  }));
+  run_jobs(writer->begin_unpacking());
+  return writer->finish_object();
 }
 
 void ObjectStore::run_jobs(std::span<const BlockingJob> jobs) {

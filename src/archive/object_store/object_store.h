@@ -36,23 +36,30 @@ struct StagedObject {
 inline constexpr std::uint64_t kMinimumPartBytes = 8 * kMebibyte;
 inline constexpr std::uint64_t kMaximumPartCount = 10'000;
 
-class ObjectWriter {
+class PartWriter {
  public:
-  virtual ~ObjectWriter() = default;
-  // Makes the file the object's bytes without a copy, instead of any parts. Returns false if it cannot.
-  virtual bool link_file(FileSystem& file_system, const Path& path) = 0;
+  virtual ~PartWriter() = default;
   // Thread-safe, in any order. In a remote store, all parts but the last have at least 5 MiB.
   virtual void write_part(std::size_t part_index, std::uint64_t offset, ByteView bytes) = 0;
-  virtual void set_final_size(std::uint64_t /*size_bytes*/) {}  // Optional. Call it before the first part.
   // Call it after set_final_size(). If true, a part stays in memory until its predecessor is written.
   virtual bool needs_ordered_parts() const { return false; }
   // A thread-safe hint: the ranges of a tar archive that are the contents of large files.
   virtual void add_tar_members(const IntervalSet& /*members*/) {}
+};
+
+class ObjectWriter : public PartWriter {
+ public:
+  // Makes the file the object's bytes without a copy, instead of any parts. Returns false if it cannot.
+  virtual bool link_file(FileSystem& file_system, const Path& path) = 0;
+  virtual void set_final_size(std::uint64_t /*size_bytes*/) {}  // Optional. Call it before the first part.
   virtual std::uint64_t measure_free_bytes() { return UINT64_MAX; }
   // Thread-safe. Makes the written parts durable, and returns the state for resume_staging().
   virtual Bytes save_state() = 0;
   // Call it first. Takes over the parts of an earlier process's writer. Returns false if they are discarded.
   virtual bool resume_staging(const std::string& staging_name, ByteView state) = 0;
+  // Call it after resume_staging(). Its jobs check those parts. Run them, beside any writes, before
+  // unpacking.
+  virtual std::vector<BlockingJob> take_resumption_jobs() { return {}; }
   // Call it after the last part, and run its jobs before finish_object(). Throws kInvalidArgument for a tar
   // archive that cannot be unpacked.
   virtual std::vector<BlockingJob> begin_unpacking() { return {}; }
@@ -87,10 +94,9 @@ class ObjectStore {
   // Includes that check.
   virtual std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
                                                      const ObjectDescriptor& descriptor) = 0;
-  // Stages the bytes of `source` without sending them again. Includes that check. A remote store can copy
-  // only an exposed object, and a directory only a staged one.
+  // Stages the bytes of the exposed `source`, if possible without sending them again. Includes that check.
   virtual StagedObject stage_copy(const std::string& staging_name, const ObjectDescriptor& descriptor,
-                                  const StagedObject& source, std::uint64_t size_bytes) = 0;
+                                  const StagedObject& source, std::uint64_t size_bytes);
   // Returns true once the object is visible and durable, whichever caller exposed it. Returns false if it is
   // not visible and no caller can expose `object` any more. It never replaces an object.
   virtual bool expose_object(const StagedObject& object, StagingOrigin origin) = 0;

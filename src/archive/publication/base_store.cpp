@@ -142,16 +142,6 @@ ObjectDescriptor BaseStore::prepare_retention(const ObjectDescriptor& visible, s
 
 void BaseStore::retain_base(const StagedObject& base) const { expose_own_object(store_, base); }
 
-StagedObject BaseStore::stage_visible_file(const StagedObject& base, const std::string& staging_name,
-                                           const ObjectDescriptor& visible, std::uint64_t size_bytes) const {
-  try {
-    return store_.stage_copy(staging_name, visible, base, size_bytes);
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kInvalidArgument && error.get_code() != ErrorCode::kNotFound) throw;
-    throw Error(ErrorCode::kUnavailable, "the retained base changed while it was copied: {}", error.what());
-  }
-}
-
 RangeReader BaseStore::open_base(const BaseFile& base, BaseDamage& damage) const {
   if (visible_prefix_ != kInboxPrefix) restore_retained_base(base, damage);
   for (const ObjectDescriptor& copy : list_copies(base)) {

@@ -38,9 +38,6 @@ class BaseStore {
                                      std::uint64_t size_bytes) const;
   // Exposes `base`. Its space cannot be taken back, because another gateway may then publish its file.
   void retain_base(const StagedObject& base) const;
-  // Stages `visible` under staging_name, with ObjectStore::stage_copy().
-  StagedObject stage_visible_file(const StagedObject& base, const std::string& staging_name,
-                                  const ObjectDescriptor& visible, std::uint64_t size_bytes) const;
   // Returns a thread-safe reader of a copy that is not known to be damaged, or an empty one if there is
   // none. If decoding then fails with kNotFound, call find_damage() and open the base again.
   RangeReader open_base(const BaseFile& base, BaseDamage& damage) const;

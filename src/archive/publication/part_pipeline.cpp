@@ -28,7 +28,7 @@ std::uint64_t VerifiedParts::count_bytes() const {
   return size_bytes;
 }
 
-PartPipeline::PartPipeline(const Content& content, ObjectWriter& writer, Options options,
+PartPipeline::PartPipeline(const Content& content, PartWriter& writer, Options options,
                            VerifiedParts verified_parts)
     : content_(content),
       writer_(writer),

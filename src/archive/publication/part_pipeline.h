@@ -41,7 +41,7 @@ class PartPipeline {
   };
 
   // Neither the file nor the payload is empty. Skips verified_parts, which are from an earlier process.
-  PartPipeline(const Content& content, ObjectWriter& writer, Options options, VerifiedParts verified_parts);
+  PartPipeline(const Content& content, PartWriter& writer, Options options, VerifiedParts verified_parts);
   ~PartPipeline() { *options_.total_unhashed_bytes -= unhashed_range_.size(); }
 
   // Returns nullopt if no job can start with these ranges of the payload.
@@ -84,7 +84,7 @@ class PartPipeline {
   void verify_part(const Part& part, const DecodedPart& decoded) const;
 
   const Content& content_;
-  ObjectWriter& writer_;
+  PartWriter& writer_;
   const Options options_;
   const std::uint64_t part_bytes_;
   const std::uint64_t verbatim_bytes_;

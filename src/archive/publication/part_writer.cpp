@@ -17,7 +17,7 @@ void check_content(std::uint64_t size_bytes, const Sha256Digest& sha256, std::ui
   }
 }
 
-void write_verified_parts(ObjectWriter& writer, std::uint64_t expected_bytes,
+void write_verified_parts(PartWriter& writer, std::uint64_t expected_bytes,
                           const Sha256Digest& expected_sha256,
                           const std::function<void(const ByteSink&)>& producer) {
   const std::uint64_t part_bytes = compute_part_bytes(expected_bytes);

@@ -10,7 +10,7 @@ namespace obt {
 void check_content_limit(std::uint64_t size_bytes, std::uint64_t expected_bytes);
 void check_content(std::uint64_t size_bytes, const Sha256Digest& sha256, std::uint64_t expected_bytes,
                    const Sha256Digest& expected_sha256);
-void write_verified_parts(ObjectWriter& writer, std::uint64_t expected_bytes,
+void write_verified_parts(PartWriter& writer, std::uint64_t expected_bytes,
                           const Sha256Digest& expected_sha256,
                           const std::function<void(const ByteSink&)>& producer);
 

@@ -12,8 +12,11 @@ struct StagingProgress {
   Sha256Digest payload_sha256{};
   VerifiedParts parts;
   Bytes writer_state;  // Covers at least `parts`.
+  // Empty unless `descriptor` is of a base, and the visible file is written beside it.
+  Bytes visible_writer_state;
+  std::string visible_key;
 
-  OBT_FIELDS(staging_name, descriptor, payload_sha256, parts, writer_state)
+  OBT_FIELDS(staging_name, descriptor, payload_sha256, parts, writer_state, visible_writer_state, visible_key)
 };
 
 // Methods block and are thread-safe. They log errors instead of throwing them.

@@ -53,7 +53,6 @@ StagingTask::StagingTask(PublisherContext& context, const StagingTarget& target,
                                      context.small_upload_queue.get_backlog_delay(manifest.orbital_node))),
       source_(std::move(source)),
       staging_name_(object_store_.create_staging_name()),
-      copy_staging_name_(retained_sequence_ == 0 ? "" : object_store_.create_staging_name()),
       part_bytes_(compute_part_bytes(content_.size_bytes)),
       callback_(std::move(callback)),
       verifier_(content_) {
@@ -68,7 +67,7 @@ void StagingTask::start_jobs() {
   }
   if (phase_ == Phase::kDone) return;
   if (is_base_missing_) return report_result(MissingBase{});
-  if (phase_ == Phase::kUnpacking && !error_) start_unpacking_jobs();
+  if (phase_ == Phase::kUnpacking && !error_) start_listed_jobs(unpacking_jobs_);
   if (phase_ == Phase::kParts && !error_) uses_pipeline() ? start_pipeline_jobs() : start_verification_jobs();
   if (phase_ == Phase::kDiagnosis) start_verification_jobs();
   if (job_count_ > 0) return;
@@ -114,8 +113,9 @@ bool StagingTask::needs_diagnosis() const {
 }
 
 void StagingTask::start_first_job() {
+  const bool is_payload_complete = get_readable_ranges().contains_range({0, content_.payload_bytes});
   // A resent base replaces an unreadable one, which may be the last copy until the payload is complete.
-  if (is_resent_base_ && !get_readable_ranges().contains_range({0, content_.payload_bytes})) return;
+  if (is_resent_base_ && !is_payload_complete) return;
   const MonotonicTime now = environment_.loop.get_time();
   std::erase_if(known_base_damage_,
                 [&](const auto& item) { return now - item.second.second >= kBaseDamageLifetime; });
@@ -123,12 +123,12 @@ void StagingTask::start_first_job() {
     base_damage_ = known_base_damage_.at(content_.base->sha256).first;
   submit_job(
       JobKind::kRequest, Phase::kParts,
-      [this, reader = open_reader()] {
-        if (open_base()) begin_object(reader.get());
+      [this, is_payload_complete, reader = open_reader()] {
+        if (open_base()) begin_object(reader.get(), is_payload_complete);
       },
       [this] {
         record_base_damage();
-        if (writer_) reserve_space();
+        if (output_) reserve_space();
       });
 }
 
@@ -187,8 +187,7 @@ StagingTask::JobKind StagingTask::select_finishing_kind() const {
 }
 
 SpaceReservation StagingTask::compute_space_reservation() const {
-  const std::uint64_t total_bytes = content_.size_bytes * (written_descriptor_ == descriptor_ ? 1 : 2);
-  return {is_linked_ && !content_.is_directory ? 0 : subtract_saturating(total_bytes, written_bytes_),
+  return {is_linked_ && !content_.is_directory ? 0 : output_->compute_missing_bytes(written_bytes_),
           get_readable_ranges().contains_range({0, content_.payload_bytes})};
 }
 
@@ -231,7 +230,7 @@ void StagingTask::start_pipeline_jobs() {
         options.cache_range = std::bind_front(&BaseRangeCache::Entry::write_range, cache_entry_);
       }
     }
-    pipeline_.emplace(content_, *writer_, std::move(options), std::move(resumed_parts_));
+    pipeline_.emplace(content_, *output_, std::move(options), std::move(resumed_parts_));
   }
   written_bytes_ = pipeline_->get_written_bytes();
   if (context_.space_reservations.contains(staging_name_))
@@ -243,6 +242,7 @@ void StagingTask::start_pipeline_jobs() {
     if (!step) break;
     submit_job(JobKind::kBulk, phase_, std::move(step->job), std::move(step->completion), step->memory_bytes);
   }
+  start_listed_jobs(resumption_jobs_);
   try {
     if (job_count_ == 0 && pipeline_->has_started_all_parts()) pipeline_->check_result();
   } catch (const Error& error) {
@@ -260,10 +260,7 @@ void StagingTask::save_progress_if_due() {
   is_saving_progress_ = true;
   submit_job(
       JobKind::kRequest, phase_,
-      [this, parts = pipeline_->get_verified_parts()] {
-        context_.staging_progress.save_progress(
-            {staging_name_, written_descriptor_, content_.payload_sha256, parts, writer_->save_state()});
-      },
+      [this, parts = pipeline_->get_verified_parts()] { output_->save_progress(parts); },
       [this] { is_saving_progress_ = false; });
 }
 
@@ -281,15 +278,14 @@ void StagingTask::start_verification_jobs() {
   }
 }
 
-void StagingTask::start_unpacking_jobs() {
-  while (job_count_ < kMaximumRunningStagingJobs && next_unpacking_index_ < unpacking_jobs_.size()) {
-    submit_job(JobKind::kBulk, phase_, std::move(unpacking_jobs_[next_unpacking_index_++]));
-  }
+void StagingTask::start_listed_jobs(std::deque<BlockingJob>& jobs) {
+  for (; job_count_ < kMaximumRunningStagingJobs && !jobs.empty(); jobs.pop_front())
+    submit_job(JobKind::kBulk, phase_, std::move(jobs.front()));
 }
 
 void StagingTask::release_resources() {
   pipeline_.reset();
-  writer_.reset();
+  output_.reset();
   context_.space_reservations.erase(staging_name_);
   if (!cache_entry_) return;
   object_ ? context_.base_cache->add_entry(bases_.format_stream_key(), content_, cache_entry_)
@@ -314,7 +310,8 @@ void StagingTask::discard_staging() {
       [this] {
         if (saved_bytes_ > 0) context_.staging_progress.remove_progress(staging_name_);
         object_store_.discard_staging(staging_name_);
-        if (retained_sequence_ != 0) object_store_.discard_staging(copy_staging_name_);
+        if (retained_sequence_ != 0)
+          object_store_.discard_staging(format_visible_staging_name(staging_name_));
       },
       [&loop, self = shared_from_this()](const std::optional<Error>& error) {
         if (!error) return;
@@ -340,17 +337,20 @@ bool StagingTask::open_base() {
 
 // The link precedes verification, so that the object store notices any write after it. The payload of another
 // transfer is copied, because a user who edits one visible file must not change a second.
-void StagingTask::begin_object(const PayloadReader* reader) {
+void StagingTask::begin_object(const PayloadReader* reader, bool is_payload_complete) {
   if (is_resent_base_) verify_or_remove_base(object_store_, descriptor_, content_.size_bytes);
   if (object_store_.is_remote() && descriptor_.key.starts_with("objects/"))
     check_sequence_is_free(object_store_, descriptor_.key);
-  written_descriptor_ = retained_sequence_ == 0
-                            ? descriptor_
-                            : bases_.prepare_retention(descriptor_, retained_sequence_, content_.size_bytes);
-  writer_ = object_store_.begin_object(staging_name_, written_descriptor_);
-  writer_->set_final_size(content_.size_bytes);
-  free_bytes_ = writer_->measure_free_bytes();
-  if (content_.size_bytes >= kMinimumProgressBytes && uses_pipeline()) resume_staging();
+  auto output = std::make_unique<StagingOutput>(
+      object_store_, context_.staging_progress, content_, staging_name_, descriptor_,
+      retained_sequence_ == 0
+          ? descriptor_
+          : bases_.prepare_retention(descriptor_, retained_sequence_, content_.size_bytes));
+  resumed_parts_ = output->begin_writing(
+      is_payload_complete, /*may_resume=*/content_.size_bytes >= kMinimumProgressBytes && uses_pipeline());
+  free_bytes_ = output->measure_free_bytes();
+  std::ranges::move(output->take_resumption_jobs(), std::back_inserter(resumption_jobs_));
+  output_ = std::move(output);
   if (resumed_parts_.count_bytes() > 0 || retained_sequence_ != 0) return;
   if (!reader || content_.compression != Compression::kNone || !std::holds_alternative<TransferId>(source_))
     return;
@@ -358,36 +358,13 @@ void StagingTask::begin_object(const PayloadReader* reader) {
   FileSystem& file_system = environment_.file_system;
   const std::optional<FileStatus> status = path ? file_system.get_status(*path) : std::nullopt;
   is_linked_ =
-      status && status->size_bytes == content_.payload_bytes && writer_->link_file(file_system, *path);
-}
-
-void StagingTask::resume_staging() {
-  for (StagingProgress& progress : context_.staging_progress.load_progress(content_.payload_sha256)) {
-    if (progress.descriptor != written_descriptor_ ||
-        object_store_.is_staged_by_process(progress.staging_name) ||
-        !writer_->resume_staging(progress.staging_name, progress.writer_state))
-      continue;
-    context_.staging_progress.remove_progress(progress.staging_name);
-    resumed_parts_ = std::move(progress.parts);
-    return spdlog::info("event=staging_resumed key={} staged_bytes={}", descriptor_.key,
-                        resumed_parts_.count_bytes());
-  }
+      status && status->size_bytes == content_.payload_bytes && output_->link_file(file_system, *path);
 }
 
 // A finished object may be named by an intent, so no later process may take it over.
 void StagingTask::finish_object() {
   if (saved_bytes_ > 0) context_.staging_progress.remove_progress(staging_name_);
-  StagedObject object = writer_->finish_object();
-  if (written_descriptor_ == descriptor_) {
-    object_ = std::move(object);
-    return;
-  }
-  if (object_store_.is_remote()) {
-    bases_.retain_base(object);
-  } else {
-    staged_base_ = object;
-  }
-  object_ = bases_.stage_visible_file(object, copy_staging_name_, descriptor_, content_.size_bytes);
+  std::tie(object_, staged_base_) = output_->finish_objects(bases_);
 }
 
 void StagingTask::finish_bytes(PayloadReader* reader) {
@@ -401,12 +378,12 @@ void StagingTask::finish_bytes(PayloadReader* reader) {
              (content_.sha256 != content_.payload_sha256 || content_.size_bytes != content_.payload_bytes)) {
     throw Error(ErrorCode::kInvalidArgument, "the manifest's file differs from its uncompressed payload");
   }
-  unpacking_jobs_ = writer_->begin_unpacking();
+  std::ranges::move(output_->begin_unpacking(), std::back_inserter(unpacking_jobs_));
   if (unpacking_jobs_.empty()) finish_object();
 }
 
 void StagingTask::write_stream(const std::function<void(const ByteSink&)>& producer) {
-  write_verified_parts(*writer_, content_.size_bytes, content_.sha256, producer);
+  write_verified_parts(*output_, content_.size_bytes, content_.sha256, producer);
 }
 
 // The whole payload is already verified, so an invalid zstd stream is its sender's fault and not the disk's.

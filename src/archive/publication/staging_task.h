@@ -1,9 +1,12 @@
 // Turns one transfer's stored bytes into a verified, staged object, on worker threads.
 #pragma once
 
+#include <deque>
+
 #include "archive/publication/base_store.h"
 #include "archive/publication/part_pipeline.h"
 #include "archive/publication/publisher_context.h"
+#include "archive/publication/staging_output.h"
 
 namespace obt {
 
@@ -73,15 +76,14 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   void release_resources();
   void handle_error();
   void record_base_damage();
-  void start_unpacking_jobs();
+  void start_listed_jobs(std::deque<BlockingJob>& jobs);
   void report_result(const StagingResult& result);
   void discard_staging();
   std::shared_ptr<PayloadReader> open_reader() const;
 
   // These run on worker threads.
   bool open_base();
-  void begin_object(const PayloadReader* reader);
-  void resume_staging();
+  void begin_object(const PayloadReader* reader, bool is_payload_complete);
   void finish_object();
   void finish_bytes(PayloadReader* reader);
   void write_stream(const std::function<void(const ByteSink&)>& producer);
@@ -103,14 +105,12 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   const StagingRank rank_;
   const StagingSource source_;
   const std::string staging_name_;
-  const std::string copy_staging_name_;  // Of the visible file, if it is a copy of the retained base.
   const std::uint64_t part_bytes_;
   Callback callback_;  // Empty once cancelled.
   ChainVerifier verifier_;
   Phase phase_ = Phase::kBegin;
   IntervalSet unverified_ranges_;  // Of the payload, by verifier_.
   std::size_t job_count_ = 0;
-  std::size_t next_unpacking_index_ = 0;
   std::optional<Error> error_;
   std::optional<PartPipeline> pipeline_;
   std::uint64_t written_bytes_ = 0;
@@ -119,15 +119,15 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   bool may_retain_base_ = false;
   std::shared_ptr<BaseRangeCache::Entry> cache_entry_;
   // Written only by jobs that run alone.
-  std::unique_ptr<ObjectWriter> writer_;
-  ObjectDescriptor written_descriptor_;  // That of the writer.
+  std::unique_ptr<StagingOutput> output_;
   std::uint64_t free_bytes_ = 0;
   VerifiedParts resumed_parts_;
   RangeReader read_base_;
   BaseDamage base_damage_;
   bool is_base_missing_ = false;
   bool is_linked_ = false;
-  std::vector<BlockingJob> unpacking_jobs_;
+  std::deque<BlockingJob> resumption_jobs_;
+  std::deque<BlockingJob> unpacking_jobs_;
   std::optional<StagedObject> object_;
   std::optional<StagedObject> staged_base_;  // Until it is retained.
 };

@@ -15,12 +15,11 @@ class BaseStoreTest : public testing::Test {
  protected:
   BaseStoreTest() {
     const ObjectDescriptor visible{"objects/sat/model/00000001/weights", base.sha256};
-    const auto writer = store->begin_object("base", bases.prepare_retention(visible, 1, content.size()));
-    writer->write_part(0, 0, content);
-    const StagedObject staged_base = writer->finish_object();
-    store->expose_object(bases.stage_visible_file(staged_base, "visible", visible, content.size()),
-                         StagingOrigin::kThisProcess);
-    bases.retain_base(staged_base);
+    for (const ObjectDescriptor& object : {bases.prepare_retention(visible, 1, content.size()), visible}) {
+      const auto writer = store->begin_object(store->create_staging_name(), object);
+      writer->write_part(0, 0, content);
+      store->expose_object(writer->finish_object(), StagingOrigin::kThisProcess);
+    }
   }
 
   // Returns no bytes if no copy is usable.

@@ -90,6 +90,76 @@ TEST_F(DirectoryStoreTest, ReadsBackAFileOfOneWrite) {
   EXPECT_THAT([&] { writer->finish_object(); }, throws_error(ErrorCode::kUnavailable, "was modified"));
 }
 
+class LargeFileTest : public DirectoryStoreTest {
+ protected:
+  static constexpr std::uint64_t kPartCount = 7;
+
+  void write_parts(Range indices) {
+    for (std::uint64_t index = indices.begin; index < indices.end; ++index)
+      writer->write_part(index, index * part.size(), part);
+  }
+
+  void expect_modification() {
+    const auto finish_object = [this] {
+      store->run_jobs(writer->take_resumption_jobs());
+      store->run_jobs(writer->begin_unpacking());
+      writer->finish_object();
+    };
+    EXPECT_THAT(finish_object, throws_error(ErrorCode::kUnavailable, "was modified"));
+  }
+
+  const Bytes part = Bytes(kMinimumPartBytes, 1);
+  const Path path = "/store/staging/x/object/model";
+  std::unique_ptr<ObjectWriter> writer = store->begin_object("x", {kKey});
+};
+
+TEST_F(LargeFileTest, OnlyTheFirstPartsAreReadBackAfterTheLastWrite) {
+  write_parts({0, kPartCount});
+  EXPECT_EQ(writer->begin_unpacking().size(), 4);
+}
+
+TEST_F(LargeFileTest, LaterPartIsReadBackByItsWrite) {
+  write_parts({0, kPartCount - 1});
+  file_system.before_open = [this](const Path&, OpenMode mode) {
+    if (mode == OpenMode::kRead) disk.flip_bit(path, kPartCount * part.size() - 1);
+  };
+  EXPECT_THAT(
+      [&] {
+        write_parts({kPartCount - 1, kPartCount});
+      },
+      throws_error(ErrorCode::kUnavailable, "was modified"));
+}
+
+TEST_F(LargeFileTest, DetectsAForeignWriteToAPartThatWasReadBack) {
+  for (const std::uint64_t written_count : {kPartCount - 1, kPartCount}) {
+    write_parts({0, written_count});
+    disk.open_file(path, OpenMode::kReadWrite, CacheMode::kBuffered)
+        ->write_at(5 * part.size(), as_bytes("x"));
+    write_parts({written_count, kPartCount});
+    expect_modification();
+    store->discard_staging("x");
+    writer = store->begin_object("x", {kKey});
+  }
+}
+
+TEST_F(LargeFileTest, DetectsTheRemovalOfPartsThatWereReadBack) {
+  write_parts({4, kPartCount - 1});
+  disk.remove_path(path);
+  write_parts({0, 4});
+  write_parts({kPartCount - 1, kPartCount});
+  expect_modification();
+}
+
+TEST_F(LargeFileTest, ResumedPartsAreReadBackAgain) {
+  write_parts({0, kPartCount - 1});
+  const Bytes state = writer->save_state();
+  disk.flip_bit(path, 5 * part.size());
+  writer = store->begin_object("y", {kKey});
+  ASSERT_TRUE(writer->resume_staging("x", state));
+  write_parts({kPartCount - 1, kPartCount});
+  expect_modification();
+}
+
 // An exposure's rename() may have resolved the staging directory before the discard renamed it.
 TEST_F(DirectoryStoreTest, DiscardRemovesNoFileThatAConcurrentRenameCanExpose) {
   for (const auto& [name, child_name] :

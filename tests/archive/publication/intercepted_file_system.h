@@ -1,4 +1,4 @@
-// A FileSystem that lets a test act, or throw, just before a rename, a removal or a directory sync.
+// A FileSystem that lets a test act, or throw, just before an open, a rename, a removal or a directory sync.
 #pragma once
 
 #include <functional>
@@ -12,6 +12,7 @@ class InterceptedFileSystem final : public FileSystem {
   explicit InterceptedFileSystem(FileSystem& target) : target_(target) {}
 
   std::unique_ptr<File> open_file(const Path& path, OpenMode mode, CacheMode cache_mode) override {
+    before_open(path, mode);
     return target_.open_file(path, mode, cache_mode);
   }
   std::optional<FileStatus> get_status(const Path& path) override { return target_.get_status(path); }
@@ -42,6 +43,7 @@ class InterceptedFileSystem final : public FileSystem {
   std::string get_volatile_id(const Path& path) override { return target_.get_volatile_id(path); }
   std::uint64_t get_available_bytes(const Path& path) override { return target_.get_available_bytes(path); }
 
+  std::function<void(const Path&, OpenMode)> before_open = [](const Path&, OpenMode) {};
   std::function<void(const Path& directory)> after_listing = [](const Path&) {};
   std::function<void(const Path& directory)> before_sync = [](const Path&) {};
   std::function<void(const Path&)> before_directory_creation = [](const Path&) {};

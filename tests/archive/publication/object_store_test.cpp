@@ -121,7 +121,7 @@ TEST_P(ObjectStoreTest, CopyOutlivesItsSource) {
   const auto store = open_store("a");
   const Bytes content = random.draw_bytes(2 * kMinimumPartBytes + 1);
   const StagedObject source = stage_object(*store, "bases/a +%/1/file", content);
-  if (store->is_remote()) store->expose_object(source, StagingOrigin::kThisProcess);
+  store->expose_object(source, StagingOrigin::kThisProcess);
   const StagedObject copy =
       store->stage_copy("copy", {kKey, source.descriptor.sha256}, source, content.size());
   EXPECT_FALSE(find_object(*store, {kKey}));

@@ -230,7 +230,7 @@ TEST(StagingSpaceTest, SuccessorLeavesTheSpaceThatItsPredecessorNeeds) {
   EXPECT_TRUE(gateway->wait_for_outcome(second));
 }
 
-// Another writer takes all free space between the first file's base and its visible copy.
+// The first file's last step fails, and another writer takes the space of its visible copy.
 class InterruptedStagingTest : public testing::Test {
  protected:
   static constexpr std::uint64_t kFirstBytes = 64 * kMebibyte;
@@ -241,13 +241,15 @@ class InterruptedStagingTest : public testing::Test {
     for (const TestTransfer* transfer : {&first, &second}) gateway.write_payload(*transfer);
     machine.scheduler.run_for(1s);
     initial_bytes = machine.disk.get_used_bytes();
-    file_system.before_directory_creation = [this, handle_full_disk](const Path& path) {
-      if (path.filename() != "object" || machine.disk.get_used_bytes() < initial_bytes + kFirstBytes ||
+    file_system.before_open = [this, handle_full_disk](const Path& path, OpenMode mode) {
+      if (mode != OpenMode::kCreateExclusive ||
+          !machine.disk.get_status(path.parent_path() / "object" / first.manifest.name) ||
           std::exchange(is_full, true))
         return;
-      successor_bytes = machine.disk.get_used_bytes() - initial_bytes - kFirstBytes;
-      machine.disk.set_capacity(machine.disk.get_used_bytes());
+      successor_bytes = machine.disk.get_used_bytes() - initial_bytes - 2 * kFirstBytes;
+      machine.disk.set_capacity(machine.disk.get_used_bytes() - kFirstBytes);
       handle_full_disk();
+      throw Error(ErrorCode::kStorageExhausted, "No space left on device");
     };
     for (const TestTransfer* transfer : {&first, &second})
       gateway.publisher->add_manifest(transfer->manifest);

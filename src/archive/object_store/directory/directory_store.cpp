@@ -15,7 +15,6 @@
 #include "base/core/block_io.h"
 #include "base/core/file_operations.h"
 #include "base/platform/directory_access.h"
-#include "format/content/payload/part_index.h"
 #include "format/manifest/hash_chain.h"
 
 namespace obt {
@@ -90,25 +89,6 @@ class DirectoryStore final : public ObjectStore {
 
   std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
                                              const ObjectDescriptor& descriptor) override;
-
-  // Hard links would share their blocks, so that one bad sector or one edit would destroy both objects.
-  StagedObject stage_copy(const std::string& staging_name, const ObjectDescriptor& descriptor,
-                          const StagedObject& source, std::uint64_t size_bytes) override {
-    const std::unique_ptr<ObjectWriter> writer = begin_object(staging_name, descriptor);
-    writer->set_final_size(size_bytes);
-    Sha256Hasher hasher;
-    ChunkAssembler assembler(compute_part_bytes(size_bytes), [&](std::uint64_t offset, ByteView part) {
-      hasher.append_bytes(part);
-      writer->write_part(/*part_index=*/0, offset, part);
-    });
-    read_path(get_staged_path(source), source.descriptor,
-              [&](ByteView bytes) { assembler.append_bytes(bytes); });
-    assembler.flush_chunk();
-    if (hasher.get_digest() != descriptor.sha256)
-      throw Error(ErrorCode::kUnavailable, "{} was modified", format_location(source.descriptor.key));
-    run_jobs(writer->begin_unpacking());
-    return writer->finish_object();
-  }
 
   bool expose_object(const StagedObject& object, StagingOrigin origin) override {
     const Path path = get_path(object.descriptor.key);
@@ -558,7 +538,6 @@ class DirectoryStore::Writer final : public ObjectWriter {
     return state;
   }
 
-  // The read-back detects whatever has happened to the files meanwhile.
   bool resume_staging(const std::string& staging_name, ByteView state) override {
     const Path path = object_.descriptor.is_directory
                           ? store_.get_staged_tar_path(staging_name)
@@ -570,15 +549,17 @@ class DirectoryStore::Writer final : public ObjectWriter {
       file_system_.rename_path(from, to, RenameMode::kNoReplace);
       has_files = true;
     }
-    if (has_files) file_.restore_state(state);
+    if (has_files) resumption_jobs_ = file_.restore_state(state);
     store_.discard_staging(staging_name);
     return has_files;
   }
 
-  // A modification stamp cannot show a change between or right after the writes, so they are read back after
-  // the fingerprint is taken. A linked file has no writes: its owner reads it after link_file().
+  std::vector<BlockingJob> take_resumption_jobs() override { return std::exchange(resumption_jobs_, {}); }
+
+  // A modification stamp cannot show a change right after the last write, so the remaining read-backs follow
+  // the fingerprint. A linked file has no writes: its owner reads it after link_file().
   std::vector<BlockingJob> begin_unpacking() override {
-    if (!object_.descriptor.is_directory && file_.count_writes() <= 1) return {};
+    if (!object_.descriptor.is_directory && !file_.has_several_writes()) return {};
     sync_file();
     if (!object_.descriptor.is_directory) return create_read_back_jobs();
     std::vector<BlockingJob> jobs;
@@ -622,6 +603,7 @@ class DirectoryStore::Writer final : public ObjectWriter {
  private:
   std::vector<BlockingJob> create_read_back_jobs() {
     has_read_back_jobs_ = true;
+    OBT_CHECK(resumption_jobs_.empty());
     return file_.create_read_back_jobs();
   }
 
@@ -662,6 +644,7 @@ class DirectoryStore::Writer final : public ObjectWriter {
   Path staged_path_;
   Path file_path_;  // Receives the object's bytes.
   StagedFile file_{file_system_, file_path_, object_.descriptor.is_directory};
+  std::vector<BlockingJob> resumption_jobs_;
   Bytes file_fingerprint_;
   bool is_linked_ = false;
   bool has_read_back_jobs_ = false;

@@ -3,11 +3,10 @@
 #pragma once
 
 #include <mutex>
-#include <set>
 
+#include "archive/object_store/directory/checked_file.h"
 #include "format/content/containers/tar_header.h"
 #include "format/content/tar_unpacker.h"
-#include "format/content/write_checksums.h"
 
 namespace obt {
 
@@ -27,11 +26,11 @@ class StagedFile {
 
   // Call these before the first write.
   void set_final_size(std::uint64_t size_bytes) { final_size_bytes_ = size_bytes; }
-  void restore_state(ByteView state);
+  std::vector<BlockingJob> restore_state(ByteView state);  // The jobs read the restored writes back.
 
   // Call the remaining methods after the last write.
   void check_size() const;  // Throws kUnavailable if the file was deleted or replaced since its writes.
-  std::size_t count_writes() const;
+  bool has_several_writes() const { return !members_.empty() || file_->get_checksums().writes.size() > 1; }
   // Like obt::begin_unpacking(). The members move into the tree.
   std::vector<BlockingJob> begin_unpacking(const Path& destination);
   // The jobs throw kUnavailable if a file differs from what was written.
@@ -44,39 +43,44 @@ class StagedFile {
  private:
   struct Member {
     std::uint64_t size_bytes = 0;
-    WriteChecksums checksums;  // Its other bytes were written before it was known, and so to the archive.
+    // It lacks the bytes that were written before the member was known, and so to the archive.
+    std::unique_ptr<CheckedFile> file;
+  };
+  struct MemberState {
+    std::uint64_t size_bytes = 0;
+    WriteChecksums checksums;
 
     OBT_FIELDS(size_bytes, checksums)
   };
   struct State {
     WriteChecksums checksums;
-    std::map<std::uint64_t, Member> members;  // By offset.
+    std::map<std::uint64_t, MemberState> members;  // By offset.
 
     OBT_FIELDS(checksums, members)
   };
   // A range of the archive that goes to one file.
   struct Extent {
     Range range;
+    CheckedFile* file = nullptr;
     std::uint64_t member_offset = 0;  // 0 for the archive's file.
     Range preallocated_range;         // Of that file, before the write.
   };
 
-  Path get_path(std::uint64_t member_offset) const;
-  void add_member(Range range);
+  void add_member(Range range, WriteChecksums checksums = {});
   void fill_holes();  // Copies the members into the archive's file.
   void read_headers(Range range, ByteView bytes);
-  Extent create_extent(Range range, Range file_range);
+  Extent create_extent(Range range, CheckedFile& file, Range file_range);
   std::vector<Extent> assign_extents(Range range, ByteView bytes);
 
   FileSystem& file_system_;
   const Path path_;
   const bool is_tar_;
   std::mutex mutex_;
-  State state_;
+  std::unique_ptr<CheckedFile> file_ = std::make_unique<CheckedFile>(file_system_, path_);
+  std::map<std::uint64_t, Member> members_;  // By offset.
   TarHeaderWalker walker_;
   std::uint64_t final_size_bytes_ = 0;  // 0 if it is unknown.
   IntervalSet preallocated_ranges_;
-  std::set<Path> unsynced_paths_;
   std::map<std::uint64_t, ExtractedMember> extracted_members_;
   UnpackedTree tree_;
   std::map<Path, std::uint64_t> modification_stamps_;  // Of complete members, before their read-back.

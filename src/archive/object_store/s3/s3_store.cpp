@@ -14,7 +14,6 @@
 #include "archive/object_store/s3/s3_records.h"
 #include "base/core/rounding.h"
 #include "base/platform/worker_pool.h"
-#include "format/content/payload/part_index.h"
 
 namespace obt {
 namespace {
@@ -122,8 +121,8 @@ class S3Store final : public ObjectStore {
           parse_result(response, "CopyPartResult").document_element().child_value("ETag");
     });
     if (!is_copy_refused) return {descriptor, staging_name, encode_value(receipt)};
-    discard_staging(staging_name);
-    return download_and_upload(source.descriptor.key, size_bytes, *begin_object(staging_name, descriptor));
+    discard_staging(staging_name);  // A policy forbids copies, or the server lacks UploadPartCopy.
+    return ObjectStore::stage_copy(staging_name, descriptor, source, size_bytes);
   }
 
   // No origin needs another verification: the server checks each part against the receipt, and parts cannot
@@ -267,19 +266,6 @@ class S3Store final : public ObjectStore {
       response.check_success();
     lock.lock();
     denied_receipts_.erase(key);
-  }
-
-  // For a bucket whose policy forbids copies, or a server without UploadPartCopy.
-  StagedObject download_and_upload(const std::string& key, std::uint64_t size_bytes, ObjectWriter& writer) {
-    const std::uint64_t part_bytes = compute_part_bytes(size_bytes);
-    writer.set_final_size(size_bytes);
-    job_pool_.run_jobs(
-        divide_rounding_up(size_bytes, part_bytes), kMaximumPrefetchedChunks, [&](std::size_t index) {
-          const Buffer part = Buffer::allocate(std::min(part_bytes, size_bytes - index * part_bytes));
-          read_range(key, index * part_bytes, part.get_view());
-          writer.write_part(index, index * part_bytes, part.get_view());
-        });
-    return writer.finish_object();
   }
 
   // Short at the end of the object.
