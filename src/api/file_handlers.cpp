@@ -101,10 +101,12 @@ void read_other_gateways_records(const ApiCall& call, const CatalogQuery& query)
   std::map<std::string, std::uint64_t> log_ends;
   call.node.run_on_engine([&](Engine& engine) { log_ends = engine.list_log_ends(); });
   const std::shared_ptr<ObjectStore> store = call.node.open_file_store();
-  // During a rolling rename, another gateway publishes under a name that this one lacks.
+  // These logs are of nodes that this gateway does not own, or of names that it lacks during a rolling
+  // rename.
   if (!log_ends.contains(query.node_name)) {
     for (const std::string& name : store->list_children(kPublicationLogsKey)) {
-      if (!log_ends.contains(name) && is_log_key(format_log_key(Direction::kPush, name)))
+      if ((query.node_name.empty() || name == query.node_name) && !log_ends.contains(name) &&
+          is_log_key(format_log_key(Direction::kPush, name)))
         log_ends[name] = read_indexed_end(call.node.get_catalog(), *store, name);
     }
   }

@@ -6,6 +6,7 @@
 
 #include "fuzz/fuzz_target.h"
 #include "roles/common/push/messages.h"
+#include "roles/gateway/log_notice.h"
 #include "roles/node/hostile_fleet.h"
 
 namespace obt {
@@ -82,7 +83,7 @@ std::vector<Bytes> create_seed_inputs() {
           encode_message(ChainReport{{{{1}}, {{2}, {{3}}}}}),
           encode_message(ChainNotice{{{1}, {{2}}, {{3}}}}), encode_message(StalledPullList{{{manifest.id}}}),
           encode_message(PullOfferList{{{manifest}}, {{manifest.id, manifest.id}}}),
-          encode_message(PullLogNotice{manifest.orbital_node})}) {
+          encode_message(LogNotice{{{manifest.orbital_node, {"pulls/sat-1", {.next_index = 1}}}}})}) {
       for (std::size_t index = 0; index < kRoutes.size(); ++index)
         inputs.push_back(prepend_selector(index, message));
     }

@@ -1,6 +1,6 @@
 #include "archive/files/catalog_indexer.h"
 
-#include "archive/publication/publication_log.h"
+#include "archive/publication/node_publisher.h"
 #include "archive/shards/shard_records.h"
 #include "archive/status/status_text.h"
 
@@ -10,7 +10,8 @@ namespace {
 constexpr ProblemKind kFileMissing{"file_missing", Severity::kCritical};
 constexpr ProblemKind kCatalogIncomplete{"catalog_incomplete", Severity::kWarning};
 constexpr const char* kCompletionSource = "is_complete";
-constexpr Duration kIndexInterval = 1h;
+constexpr Duration kScanInterval = 6h;
+constexpr Duration kBatchDelay = 2s;  // The batches of this time share a transaction.
 constexpr Duration kLogWaitInterval = 20ms;
 constexpr Duration kTickInterval = 1s;
 constexpr Duration kFileCheckInterval = 5s;
@@ -35,6 +36,16 @@ void keep_returned_files(ObjectStore& store, std::vector<CatalogRow>& rows) {
     if (row.status.is_missing && !absent_keys.contains(format_file_key(row.status)) &&
         confirm_returned_file(store, row.status))
       row.is_amendment = row.ends_loss = false;
+  }
+}
+
+void add_rows(const CommitRecord& commit, const std::string& node_name, const ObjectStore& store,
+              std::vector<CatalogRow>& rows) {
+  for (const Decision& decision : commit.decisions) {
+    const std::optional<PublicationOutcome> outcome = to_outcome(decision, node_name, store);
+    if (!outcome) continue;
+    const bool is_amendment = outcome->is_missing || outcome->state == TransferState::kRecovered;
+    rows.push_back({.status = describe_outcome(*outcome), .is_amendment = is_amendment, .ends_loss = true});
   }
 }
 
@@ -73,16 +84,8 @@ void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_nam
     for (; position.next_index > indices.end && !segment.records.empty(); --position.next_index)
       segment.records.pop_back();
     CatalogChange change{.positions = {{format_log_source(node_name, position.epoch), position.next_index}}};
-    for (const CommitRecord& commit : segment.records) {
-      for (const Decision& decision : commit.decisions) {
-        const std::optional<PublicationOutcome> outcome = to_outcome(decision, node_name, store);
-        if (!outcome) continue;
-        const bool is_amendment = outcome->is_missing || outcome->state == TransferState::kRecovered;
-        change.rows.push_back(
-            {.status = describe_outcome(*outcome), .is_amendment = is_amendment, .ends_loss = true});
-        visitor(change.rows.back().status);
-      }
-    }
+    for (const CommitRecord& commit : segment.records) add_rows(commit, node_name, store, change.rows);
+    for (const CatalogRow& row : change.rows) visitor(row.status);
     keep_returned_files(store, change.rows);
     catalog.apply_change(change);
   }
@@ -112,12 +115,13 @@ bool has_deleted_pushes(const Catalog& catalog, const std::string& node_name) {
 
 CatalogIndexer::CatalogIndexer(EventLoop& loop, ProblemRegistry& problems, Catalog& catalog,
                                std::shared_ptr<ObjectStore> store, Publisher& publisher,
-                               std::string gateway_name)
+                               const ClusterConfig& cluster, std::string gateway_name)
     : loop_(loop),
       problems_(problems),
       catalog_(catalog),
       store_(std::move(store)),
       publisher_(publisher),
+      cluster_(cluster),
       gateway_name_(std::move(gateway_name)),
       index_job_(loop, problems, create_retry_options(kPublicationLogsKey, "index the publication logs"),
                  [this] { return prepare_indexing(); }),
@@ -137,6 +141,51 @@ void CatalogIndexer::index_logs(std::function<void()> callback) {
   index_job_.schedule_attempt();
 }
 
+void CatalogIndexer::add_batches(const std::string& node_name, const LogPosition& end,
+                                 std::vector<CommitRecord> commits) {
+  LogTask& task = tasks_[node_name];
+  task.end_index = std::max(task.end_index, end.next_index);
+  // If the job stalls, the queue must not grow.
+  const bool has_gap = requested_ends_[node_name].next_index < end.next_index - commits.size();
+  if (is_complete() && !index_job_.get_last_error()) task.batches.push_back({end, std::move(commits)});
+  requested_ends_[node_name] = end;
+  index_job_.schedule_attempt(has_gap ? 0s : kBatchDelay);
+}
+
+void CatalogIndexer::index_up_to(const std::string& node_name, const LogPosition& end) {
+  LogPosition& requested_end = requested_ends_[node_name];
+  if (requested_end.epoch == end.epoch && requested_end.next_index >= end.next_index) return;
+  requested_end = end;
+  request_read(node_name);
+}
+
+void CatalogIndexer::request_read(const std::string& node_name) {
+  tasks_[node_name].end_index = UINT64_MAX;
+  index_job_.schedule_attempt();
+}
+
+void CatalogIndexer::run_tasks(const LogTasks& tasks, const Catalog::Visitor& visitor) const {
+  const std::uint64_t epoch = store_->find_log_registry()->get_epoch()->number;
+  CatalogChange change;
+  std::vector<BlockingJob> reads;
+  for (const auto& [name, task] : tasks) {
+    std::uint64_t index = read_indexed_end(catalog_, *store_, name);
+    for (const auto& [end, commits] : task.batches) {
+      if (end.epoch != epoch || end.next_index <= index || end.next_index - index > commits.size()) continue;
+      for (const CommitRecord& commit : std::span(commits).last(end.next_index - index))
+        add_rows(commit, name, *store_, change.rows);
+      change.positions[format_log_source(name, epoch)] = index = end.next_index;
+    }
+    if (index >= task.end_index) continue;
+    reads.emplace_back([&, node_name = name, indices = Range{index, task.end_index}] {
+      index_log(catalog_, *store_, node_name, indices, visitor);
+    });
+  }
+  keep_returned_files(*store_, change.rows);
+  if (!change.positions.empty()) catalog_.apply_change(change);
+  store_->run_jobs(reads);
+}
+
 // It stays behind the publisher, which must be the first to report the outcome of a pending transfer.
 JobAttempt CatalogIndexer::prepare_indexing() {
   if (!publisher_.has_read_logs()) {
@@ -144,41 +193,68 @@ JobAttempt CatalogIndexer::prepare_indexing() {
     return {};
   }
   const std::uint64_t rebuild_count = catalog_.get_rebuild_count();
-  const auto pending_ids = std::make_shared<std::vector<TransferId>>();
-  const auto index_all_logs = [this, rebuild_count, pending_ids, log_ends = publisher_.list_log_ends()] {
-    for (const std::string& name : store_->list_children(kPublicationLogsKey)) {
-      const Range indices{read_indexed_end(catalog_, *store_, name),
-                          log_ends.contains(name) ? log_ends.at(name) : UINT64_MAX};
-      index_log(catalog_, *store_, name, indices, [&](const TransferStatus& status) {
-        if (!catalog_.has_final_status(status.id) && catalog_.find_status(status.id))
-          pending_ids->push_back(status.id);
-      });
+  const bool is_scan = !is_complete() || loop_.get_time() >= next_scan_time_;
+  const bool lists_logs = is_scan || !callbacks_.empty();
+  const auto tasks = std::make_shared<LogTasks>(std::exchange(tasks_, {}));
+  std::set<std::string> followed_names;  // The publisher or the notices of other gateways cover them.
+  if (lists_logs) {
+    for (const auto& [name, end_index] : publisher_.list_log_ends()) {
+      followed_names.insert(name);
+      if (end_index > 0) (*tasks)[name].end_index = end_index;
     }
-    if (catalog_.read_position(kCompletionSource) != 0) return;
+    for (const NodeConfig& node : cluster_.nodes) {
+      if (!is_scan) followed_names.insert(node.name);
+    }
+  }
+  const auto pending_ids = std::make_shared<std::vector<TransferId>>();
+  const auto index_all_logs = [=, this] {
+    for (const std::string& name :
+         lists_logs ? store_->list_children(kPublicationLogsKey) : std::vector<std::string>()) {
+      if (!followed_names.contains(name)) (*tasks)[name].end_index = UINT64_MAX;
+    }
+    std::mutex mutex;
+    run_tasks(*tasks, [&](const TransferStatus& status) {
+      if (catalog_.has_final_status(status.id) || !catalog_.find_status(status.id)) return;
+      const std::scoped_lock lock(mutex);
+      pending_ids->push_back(status.id);
+    });
+    if (!is_scan || catalog_.read_position(kCompletionSource) != 0) return;
     files_.apply_new_deletions();
     catalog_.check_rebuild_count(rebuild_count);
     catalog_.apply_change({.positions = {{kCompletionSource, 1}}});
   };
-  return {index_all_logs, [this, rebuild_count, pending_ids, callback_count = std::ssize(callbacks_)] {
-            indexed_rebuild_count_ = rebuild_count;
-            index_job_.schedule_attempt(kIndexInterval);
-            check_job_.schedule_attempt(kFileCheckInterval);
-            removal_job_.schedule_attempt();
-            const std::vector callbacks(callbacks_.begin(), callbacks_.begin() + callback_count);
-            callbacks_.erase(callbacks_.begin(), callbacks_.begin() + callback_count);
-            const auto run_callbacks = [callbacks] {
-              for (const auto& callback : callbacks) callback();
-            };
-            // No publisher has reported these outcomes.
-            pending_ids->empty() ? run_callbacks() : catalog_.load_statuses(*pending_ids, run_callbacks);
-          }};
+  const auto handle_success = [=, this, callback_count = std::ssize(callbacks_)] {
+    if (is_scan) {
+      indexed_rebuild_count_ = rebuild_count;
+      next_scan_time_ = loop_.get_time() + kScanInterval;
+    }
+    if (lists_logs) {
+      check_job_.schedule_attempt(kFileCheckInterval);
+      removal_job_.schedule_attempt();
+    }
+    const std::vector callbacks(callbacks_.begin(), callbacks_.begin() + callback_count);
+    callbacks_.erase(callbacks_.begin(), callbacks_.begin() + callback_count);
+    const auto run_callbacks = [callbacks] {
+      for (const auto& callback : callbacks) callback();
+    };
+    // No publisher has reported these outcomes.
+    pending_ids->empty() ? run_callbacks() : catalog_.load_statuses(*pending_ids, run_callbacks);
+  };
+  const auto handle_failure = [this, tasks](const Error&) {
+    for (const auto& [name, task] : *tasks)
+      tasks_[name].end_index = std::max(tasks_[name].end_index, task.end_index);
+  };
+  return {index_all_logs, handle_success, handle_failure};
 }
 
 void CatalogIndexer::handle_tick() {
   tick_timer_.arm_after(kTickInterval);
   if (!is_complete()) return index_job_.schedule_attempt();
-  for (const NodeId orbital_node : catalog_.list_outdated_nodes())
-    publisher_.refresh_known_node(orbital_node);
+  if (loop_.get_time() >= next_scan_time_) index_job_.schedule_attempt();
+  for (const NodeId node : catalog_.take_outdated_nodes()) {
+    const NodeConfig* config = cluster_.find_node(node);
+    if (config != nullptr && config->role == Role::kOrbital) publisher_.get_node(node).refresh_outcomes();
+  }
   if (catalog_.get_missing_count() != checked_missing_count_) check_job_.schedule_attempt();
 }
 

@@ -1,9 +1,9 @@
-// Completes a gateway's catalog from the store: with the batches that the publisher skips, the logs of
-// removed nodes, deletions, and files that an operator has put back.
+// Completes a gateway's catalog from the store: with the batches that no publisher of this gateway has
+// reported, deletions, and files that an operator has put back.
 #pragma once
 
 #include "archive/files/published_files.h"
-#include "archive/publication/publisher.h"
+#include "archive/publication/publication_log.h"
 #include "base/core/retried_job.h"
 
 namespace obt {
@@ -17,14 +17,30 @@ std::uint64_t read_indexed_end(const Catalog& catalog, ObjectStore& store, const
 class CatalogIndexer {
  public:
   CatalogIndexer(EventLoop& loop, ProblemRegistry& problems, Catalog& catalog,
-                 std::shared_ptr<ObjectStore> store, Publisher& publisher, std::string gateway_name);
+                 std::shared_ptr<ObjectStore> store, Publisher& publisher, const ClusterConfig& cluster,
+                 std::string gateway_name);
 
   // False until a new or rebuilt catalog has every file.
   bool is_complete() const { return indexed_rebuild_count_ == catalog_.get_rebuild_count(); }
   // Calls back once the catalog has the outcomes of every batch before the publisher's positions.
   void index_logs(std::function<void()> callback);
+  // Takes the batches before `end`, so that they need not be read from the store.
+  void add_batches(const std::string& node_name, const LogPosition& end, std::vector<CommitRecord> commits);
+  void index_up_to(const std::string& node_name, const LogPosition& end);
+  void request_read(const std::string& node_name);  // Of the log to its end.
 
  private:
+  struct Batches {
+    LogPosition end;
+    std::vector<CommitRecord> commits;
+  };
+  struct LogTask {
+    std::vector<Batches> batches;
+    std::uint64_t end_index = 0;  // The store supplies what `batches` lack up to it.
+  };
+  using LogTasks = std::map<std::string, LogTask>;  // By node name.
+
+  void run_tasks(const LogTasks& tasks, const Catalog::Visitor& visitor) const;  // Blocks.
   JobAttempt prepare_indexing();
   JobAttempt prepare_removal();
   JobAttempt prepare_file_check();
@@ -38,10 +54,14 @@ class CatalogIndexer {
   Catalog& catalog_;
   const std::shared_ptr<ObjectStore> store_;
   Publisher& publisher_;
+  const ClusterConfig& cluster_;
   const std::string gateway_name_;
   const PublishedFiles files_{catalog_, store_};
   std::optional<std::uint64_t> indexed_rebuild_count_;
   std::vector<std::function<void()>> callbacks_;
+  LogTasks tasks_;
+  std::map<std::string, LogPosition> requested_ends_;  // By node name. No task is needed up to them.
+  MonotonicTime next_scan_time_;  // A scan also reads the logs that the publisher has not loaded.
   // Missing files are checked a page at a time.
   CatalogQuery missing_query_{.states = {TransferState::kFailed}};
   std::set<std::string> missing_paths_;

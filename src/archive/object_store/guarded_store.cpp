@@ -9,7 +9,8 @@ namespace {
 // A gateway needs these logs to catch up and to delete. The records of puts and pulls are new work.
 bool may_use_reserve(const std::string& key) {
   const Path root = *Path(key).begin();
-  return root == kPublicationLogsKey || root == kDeletionLogKey || root == kFleetLogsKey;
+  return root == kPublicationLogsKey || root == kDeletionLogKey || root == kFleetLogsKey ||
+         root == kLogNodesKey;
 }
 
 }  // namespace

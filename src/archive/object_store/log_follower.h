@@ -21,6 +21,8 @@ class LogClient {
   virtual void complete_record(Record& /*record*/) const {}
   // After segment.is_restarted, the records repeat from index 0, without those that the store has lost.
   virtual void apply_records(const LogSegment<Record>& segment) = 0;
+  // This gateway has appended the segment's record at `start`. The call precedes apply_records().
+  virtual void handle_append(const LogPosition& /*start*/, const LogSegment<Record>& /*segment*/) {}
   virtual void handle_log_end() {}  // LogFollower::is_at_end() has become true.
   // The operation will be repeated. uncertain_record may have been appended.
   virtual void handle_store_error(const Error& error, const std::optional<Record>& uncertain_record) = 0;
@@ -48,6 +50,15 @@ class LogFollower {
 
   void schedule_read() {
     is_read_due_ = true;
+    schedule_proposal();
+  }
+  // Takes a record from the gateway that has appended it. Unless it is the next one, the log is read instead.
+  void apply_record(const LogPosition& start, const LogPosition& end, Record record) {
+    if (end == position_) return;
+    if (start != position_ || !is_at_end_ || is_busy_) return schedule_read();
+    LogSegment<Record> segment{{.end = position_ = end, .is_at_end = true}};
+    segment.records.push_back(std::move(record));
+    client_.apply_records(segment);
     schedule_proposal();
   }
 
@@ -100,7 +111,8 @@ class LogFollower {
       is_at_end_ = false;
     } else {
       retry_delay_ = 0s;
-      position_ = segment.end;
+      const LogPosition start = std::exchange(position_, segment.end);
+      if (segment.is_appended) client_.handle_append(start, segment);
       has_reached_end_ |= segment.is_at_end;
       is_at_end_ &= segment.is_at_end && !segment.is_restarted;
       client_.apply_records(segment);

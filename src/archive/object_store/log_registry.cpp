@@ -21,6 +21,15 @@ void LogRegistry::raise_receipt(const Receipt& receipt) {
   raised_logs_.insert(newest_log_ = receipt.log);
 }
 
+void LogRegistry::extend_receipt(const LogPosition& start, const Receipt& receipt) {
+  const std::scoped_lock lock(mutex_);
+  const auto [entry, is_first] = receipts_.try_emplace(receipt.log, receipt);
+  newest_log_ = receipt.log;
+  if (is_first || entry->second == receipt) return;
+  if (entry->second.position != start) unverified_receipts_.insert(entry->second);
+  if (receipt.is_newer_than(entry->second)) entry->second = receipt;
+}
+
 std::optional<Receipt> LogRegistry::find_receipt(const std::string& log) const {
   const std::scoped_lock lock(mutex_);
   const auto entry = receipts_.find(log);

@@ -32,6 +32,9 @@ class LogRegistry {
   // This process has read the log up to `receipt`. The receipt that it supersedes is verified once more,
   // because the store may have been restored just before an append.
   void raise_receipt(const Receipt& receipt);
+  // Another gateway has verified the log up to `start`, and has appended the record before `receipt`. That
+  // gateway distributes the receipt.
+  void extend_receipt(const LogPosition& start, const Receipt& receipt);
   std::optional<Receipt> find_receipt(const std::string& log) const;
   std::vector<Receipt> take_raised_receipts();
 

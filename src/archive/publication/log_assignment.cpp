@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <mutex>
+
 #include "base/config/text_values.h"
 
 namespace obt {
@@ -47,9 +49,24 @@ SnapshotRecord read_log_state(ObjectStore& store, const std::string& name) {
   return state;
 }
 
+std::string format_marker_name(const std::string& log_name, NodeId node) {
+  return fmt::format("{}+{}", log_name, node);
+}
+
+// The marker of kNoNode is created last, and states that each id which the log has had has a marker.
+void create_markers(ObjectStore& store, const std::set<std::string>& markers, const std::string& log_name,
+                    const LogAssignment& assignment, NodeId next_node) {
+  std::set<NodeId, std::greater<>> nodes{assignment.node, next_node, kNoNode};
+  for (const auto& [node, former] : assignment.former_nodes) nodes.insert(node);
+  for (const NodeId node : nodes) {
+    if (const std::string name = format_marker_name(log_name, node); !markers.contains(name))
+      store.create_record(fmt::format("{}/{}", kLogNodesKey, name), wrap_record({}));
+  }
+}
+
 // The other logs that have had the node, and those that it may be moving to.
-LogStates read_related_logs(ObjectStore& store, const AssignmentRequest& request,
-                            const LogAssignment& target) {
+LogStates read_related_logs(ObjectStore& store, const AssignmentRequest& request, const LogAssignment& target,
+                            const std::vector<std::string>& log_names, const std::set<std::string>& markers) {
   LogStates states;
   std::vector<std::string> next_names;
   const auto add_next_name = [&](const LogAssignment& assignment) {
@@ -58,14 +75,21 @@ LogStates read_related_logs(ObjectStore& store, const AssignmentRequest& request
       next_names.push_back(former->second.next_name);
   };
   add_next_name(target);
-  for (const std::string& name : store.list_children(kPublicationLogsKey)) {
-    if (name == request.name || request.unrelated_names.contains(name) ||
-        !is_log_key(format_log_key(Direction::kPush, name)))
-      continue;
-    SnapshotRecord state = read_log_state(store, name);
-    if (state.assignment.node == request.node || state.assignment.former_nodes.contains(request.node))
-      add_next_name((states[name] = std::move(state)).assignment);
+  std::mutex mutex;
+  std::vector<BlockingJob> jobs;
+  for (const std::string& name : log_names) {
+    const bool is_unrelated = markers.contains(format_marker_name(name, kNoNode)) &&
+                              !markers.contains(format_marker_name(name, request.node));
+    if (name == request.name || is_unrelated || !is_log_key(format_log_key(Direction::kPush, name))) continue;
+    jobs.emplace_back([&] {
+      SnapshotRecord state = read_log_state(store, name);
+      create_markers(store, markers, name, state.assignment, kNoNode);
+      const std::scoped_lock lock(mutex);
+      if (state.assignment.node == request.node || state.assignment.former_nodes.contains(request.node))
+        add_next_name((states[name] = std::move(state)).assignment);
+    });
   }
+  store.run_jobs(jobs);
   while (!next_names.empty()) {
     const std::string name = std::move(next_names.back());
     next_names.pop_back();
@@ -78,9 +102,10 @@ LogStates read_related_logs(ObjectStore& store, const AssignmentRequest& request
 // Names that differ only in letter case have separate logs, but are one name for the catalog. Returns the
 // last sequence number of each stream for which such a log is ahead of `target`.
 std::map<std::string, std::uint64_t> read_case_variant_sequences(ObjectStore& store, const std::string& name,
-                                                                 const SnapshotRecord& target) {
+                                                                 const SnapshotRecord& target,
+                                                                 const std::vector<std::string>& log_names) {
   std::map<std::string, std::uint64_t> sequences;
-  for (const std::string& variant : store.list_children(kPublicationLogsKey)) {
+  for (const std::string& variant : log_names) {
     if (variant == name || to_lower_case(variant) != to_lower_case(name)) continue;
     for (const auto& [stream, snapshot] : read_log_state(store, variant).streams) {
       const auto own = target.streams.find(stream);
@@ -162,8 +187,13 @@ AssignmentResult assign_log(ObjectStore& store, const AssignmentRequest& request
   const SnapshotRecord target = read_log_state(store, request.name);
   const LogAssignmentChange claim{request.node, target.assignment.node};
   if (target.assignment.node == request.node) return {claim};
-  const LogStates others = read_related_logs(store, request, target.assignment);
-  const auto variant_sequences = read_case_variant_sequences(store, request.name, target);
+  // A log gets its markers before its first record, so each log of the first listing has them in the second.
+  const std::vector<std::string> log_names = store.list_children(kPublicationLogsKey);
+  const std::vector<std::string> marker_names = store.list_children(kLogNodesKey);
+  const std::set<std::string> markers(marker_names.begin(), marker_names.end());
+  create_markers(store, markers, request.name, target.assignment, request.node);
+  const LogStates others = read_related_logs(store, request, target.assignment, log_names, markers);
+  const auto variant_sequences = read_case_variant_sequences(store, request.name, target, log_names);
   if (others.empty() && variant_sequences.empty() && !target.assignment.former_nodes.contains(request.node))
     return {claim};
   if (!request.may_move) return {.is_deferred = true};

@@ -4,6 +4,9 @@
 // Before a log decides for a node that another log has had, the gateway appends a departure to each such log.
 // That finishes its open batch, and fails every append that was prepared earlier. The gateway then copies the
 // node's cursors and chains into the new log.
+//
+// The marker NAME+ID below kLogNodesKey precedes each assignment, so a search reads only the logs that have
+// had the id. It also reads a log without markers, as after an upgrade or a restore, and creates them.
 #pragma once
 
 #include "archive/publication/publication_log.h"
@@ -20,7 +23,6 @@ struct AssignmentRequest {
   std::string name;
   NodeId author = kNoNode;
   bool may_move = false;
-  std::set<std::string> unrelated_names;  // Their logs have never had `node`, and are not read.
 };
 
 struct AssignmentResult {

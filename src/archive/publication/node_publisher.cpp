@@ -129,6 +129,17 @@ void NodePublisher::refresh_outcomes(std::function<void()> callback) {
   request_update();
 }
 
+void NodePublisher::apply_batch(const LogPosition& start, const LogPosition& end, CommitRecord commit) {
+  if (end == position_) return;
+  if (start != position_ || !is_caught_up_ || is_log_busy_) return refresh_outcomes();
+  BatchSegment segment;
+  segment.end = end;
+  segment.is_at_end = true;
+  segment.records.push_back(std::move(commit));
+  handle_segment(segment);
+  request_update();
+}
+
 void NodePublisher::restate_outcomes(const std::vector<PublicationOutcome>& outcomes,
                                      std::function<void()> callback) {
   for (const PublicationOutcome& outcome : outcomes) {
@@ -207,8 +218,7 @@ bool NodePublisher::needs_assignment() const {
 // Gateways with different names for the node would move it back and forth, so only its owner moves it.
 void NodePublisher::start_assignment() {
   const AssignmentRequest request{node_.id, node_.name, context_.environment.self,
-                                  context_.client.is_owner(node_.id) || !restatements_.empty(),
-                                  context_.single_node_logs};
+                                  context_.client.is_owner(node_.id) || !restatements_.empty()};
   const auto result = std::make_shared<AssignmentResult>();
   submit_log_job([this, request, result] { *result = assign_log(context_.object_store, request); },
                  [this, result] {
@@ -240,8 +250,6 @@ void NodePublisher::set_assignment(const LogAssignment& assignment) {
   has_new_lineage_ &= !has_node;
   claim_.reset();
   if (has_node && assignment.generation == 0) claim_ = {node_.id, node_.id};
-  context_.single_node_logs.erase(node_.name);
-  if (has_node && assignment.former_nodes.empty()) context_.single_node_logs.insert(node_.name);
 }
 
 std::optional<ChainUpdate> NodePublisher::propose_chain_update() {
@@ -372,6 +380,7 @@ void NodePublisher::handle_segment(const BatchSegment& segment) {
   is_caught_up_ = false;
   if (!segment.records.empty() || !segment.has_open_batch) takeover_time_.reset();
   if (segment.has_open_batch) wait_for_open_batch();
+  if (!segment.records.empty()) context_.client.handle_batches(node_.id, node_.name, position_, segment);
   bool has_chain_update = false;
   position_ = {.next_index = segment.end.next_index - segment.records.size(), .epoch = segment.end.epoch};
   for (const CommitRecord& commit : segment.records) {

@@ -54,17 +54,23 @@ Publisher::Publisher(const PublisherEnvironment& environment, PublisherClient& c
       cleaner_(std::make_unique<StagingCleaner>(environment.loop, environment.problems, *object_store_,
                                                 context_->staging_progress)) {
   std::map<std::string, SnapshotRecord> states = load_log_states(environment.store, environment.cluster);
-  for (const NodeId id :
-       archive_store ? environment.cluster.list_nodes(Role::kOrbital) : std::vector{environment.self}) {
-    NodeConfig config = environment.cluster.get_node(id);
-    if (context_->is_inbox) {
-      config.name = find_inbox_log_name(*object_store_, states, config.name);
-      merge_inbox_sequences(states, config.name);
-    }
-    nodes_[id] = std::make_unique<NodePublisher>(*context_, config, states[config.name]);
+  std::vector<NodeId> initial_nodes{environment.self};
+  if (context_->is_inbox) {
+    NodeConfig config = environment.cluster.get_node(environment.self);
+    config.name = find_inbox_log_name(*object_store_, states, config.name);
+    merge_inbox_sequences(states, config.name);
+    nodes_[config.id] = std::make_unique<NodePublisher>(*context_, config, states[config.name]);
+  } else {
+    for (auto& [name, state] : states)
+      stored_states_[name] = std::make_shared<SnapshotRecord>(std::move(state));
+    initial_nodes = environment.cluster.list_nodes(Role::kOrbital);
+    std::erase_if(initial_nodes, [&](NodeId id) { return !client.is_initial_node(id); });
+  }
+  if (initial_nodes.empty()) cleaner_->start_cleanup();
+  for (const NodeId id : initial_nodes) {
     unread_nodes_.insert(id);
     // Cleanup waits for the logs, because an interrupted batch needs the objects that it names.
-    nodes_[id]->refresh_outcomes([this, id] {
+    get_node(id).refresh_outcomes([this, id] {
       unread_nodes_.erase(id);
       if (has_read_logs()) cleaner_->start_cleanup();
     });
@@ -73,15 +79,18 @@ Publisher::Publisher(const PublisherEnvironment& environment, PublisherClient& c
 
 Publisher::~Publisher() = default;
 
-void Publisher::refresh_known_node(NodeId orbital_node) {
-  if (nodes_.contains(orbital_node)) nodes_.at(orbital_node)->refresh_outcomes([] {});
+NodePublisher* Publisher::find_node(NodeId orbital_node) const {
+  const auto node = nodes_.find(orbital_node);
+  return node == nodes_.end() ? nullptr : node->second.get();
 }
 
-// A node that is added to the running cluster reads its log from the start.
 NodePublisher& Publisher::get_node(NodeId orbital_node) {
-  if (const auto node = nodes_.find(orbital_node); node != nodes_.end()) return *node->second;
+  if (NodePublisher* node = find_node(orbital_node)) return *node;
   const NodeConfig& config = context_->environment.cluster.get_node(orbital_node);
-  return *(nodes_[orbital_node] = std::make_unique<NodePublisher>(*context_, config, SnapshotRecord()));
+  const auto state = stored_states_.extract(config.name);
+  auto node = std::make_unique<NodePublisher>(*context_, config, state ? *state.mapped() : SnapshotRecord());
+  node->refresh_outcomes();
+  return *(nodes_[orbital_node] = std::move(node));
 }
 
 StreamPublisher* Publisher::find_stream(const TransferId& id) const {
@@ -139,18 +148,9 @@ void Publisher::set_recovering(bool is_recovering) {
   for (const auto& [id, node] : nodes_) node->refresh_outcomes();
 }
 
-void Publisher::read_up_to(const Receipt& receipt) {
-  for (const auto& [id, node] : nodes_) {
-    if (node->get_log_end() < receipt.position.next_index && node->get_log_key() == receipt.log)
-      node->refresh_outcomes();
-  }
-}
-
-std::map<std::string, std::uint64_t> Publisher::list_log_ends() {
-  const ClusterConfig& cluster = context_->environment.cluster;
+std::map<std::string, std::uint64_t> Publisher::list_log_ends() const {
   std::map<std::string, std::uint64_t> ends;
-  for (const NodeId id : cluster.list_nodes(Role::kOrbital))
-    ends[cluster.get_node(id).name] = get_node(id).get_log_end();
+  for (const auto& [id, node] : nodes_) ends[Path(node->get_log_key()).filename()] = node->get_log_end();
   return ends;
 }
 

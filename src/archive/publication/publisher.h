@@ -14,8 +14,10 @@ class NodePublisher;
 class ObjectStore;
 class StagingCleaner;
 class StreamPublisher;
+struct BatchSegment;
+struct LogPosition;
 struct PublisherContext;
-struct Receipt;
+struct SnapshotRecord;
 
 // A decision that is durable in the write-once log. Its object, if it has one, is exposed and durable.
 struct PublicationOutcome {
@@ -62,6 +64,11 @@ class PublisherClient {
 
   // An inbox needs none of the remaining methods.
 
+  // Whether the publisher reads the node's log from its start. It loads any other when that is first needed.
+  virtual bool is_initial_node(NodeId /*orbital_node*/) const { return true; }
+  // The log has these batches from `start` on. The call precedes those of handle_outcome() for them.
+  virtual void handle_batches(NodeId /*orbital_node*/, const std::string& /*node_name*/,
+                              const LogPosition& /*start*/, const BatchSegment& /*segment*/) {}
   // How many recent outcomes has_outcome() knows. Older decisions in the logs may go unreported.
   virtual std::size_t get_history_capacity() const { return 0; }
   // Calls back once has_outcome() covers `ids`, however old their decisions are.
@@ -134,13 +141,12 @@ class Publisher {
   void supply_from_payload(const TransferId& id, const TransferId& source_id);
   // Inbox only: publishes a verified copy of `path` instead of a payload.
   void supply_from_file(const TransferId& id, const Path& path);
-  // While it is set, the logs take only restatements. Each call makes the publisher read every log.
+  // While it is set, the logs take only restatements. Each call makes the publisher read the loaded logs.
   void set_recovering(bool is_recovering);
-  void read_up_to(const Receipt& receipt);  // Another gateway has it. Receipts of other logs are ignored.
+  NodePublisher& get_node(NodeId orbital_node);         // Loads its log. The node must be in the cluster.
+  NodePublisher* find_node(NodeId orbital_node) const;  // Null unless its log is loaded.
+  std::map<std::string, std::uint64_t> list_log_ends() const;  // Of the loaded logs, by name.
 
-  void refresh_known_node(NodeId orbital_node);          // Reads its log, if it is in the cluster.
-  NodePublisher& get_node(NodeId orbital_node);          // The node must be in the cluster.
-  std::map<std::string, std::uint64_t> list_log_ends();  // By the name of each orbital node.
   Obstacle find_obstacle(const TransferId& id) const;
   // The first pending transfer of the stream of `id`, or nullopt if `id` waits for none that is to be
   // published.
@@ -150,10 +156,8 @@ class Publisher {
   std::vector<TransferId> list_missing_ids() const;
   // The object store error after which the transfer's staging or its node's log is being retried.
   std::optional<std::string> find_error(const TransferId& id) const;
-  // Whether every decision from before its creation is reported.
+  // Whether the initial nodes' decisions from before its creation are reported.
   bool has_read_logs() const { return unread_nodes_.empty(); }
-  // The same for one log, which has then also matched the position on this node's disk.
-  bool has_read_log(NodeId orbital_node) const { return !unread_nodes_.contains(orbital_node); }
 
  private:
   StreamPublisher* find_stream(const TransferId& id) const;
@@ -161,6 +165,7 @@ class Publisher {
   const std::shared_ptr<ObjectStore> object_store_;
   const std::unique_ptr<PublisherContext> context_;
   const std::unique_ptr<StagingCleaner> cleaner_;
+  std::map<std::string, std::shared_ptr<SnapshotRecord>> stored_states_;  // Of the logs that are not loaded.
   std::map<NodeId, std::unique_ptr<NodePublisher>> nodes_;
   std::set<NodeId> unread_nodes_;
 };

@@ -26,8 +26,6 @@ struct PublisherContext {
   PublisherClient& client;
   bool is_inbox = false;
   bool is_recovering = false;
-  std::set<std::string>
-      single_node_logs;  // The names whose logs have had no other id than their present one.
   std::unordered_map<TransferId, StreamPublisher*> pending_streams;  // The stream of each pending transfer.
   std::map<TransferId, StreamPublisher*> blocked_streams;            // By the id of the missing manifest.
   // From the source_id of each supply_from_payload() call to its id, until the source has an outcome.

@@ -53,7 +53,8 @@ OutcomeReconciler::OutcomeReconciler(NodeContext& context, MessageRouter& router
 }
 
 std::optional<Reason> OutcomeReconciler::find_wait_reason(NodeId orbital_node) const {
-  if (!context_.is_orbital(orbital_node) || !publisher_.get_node(orbital_node).is_closed())
+  if (monitor_.get_epoch() == 0 || !context_.is_orbital(orbital_node) ||
+      !publisher_.get_node(orbital_node).is_closed())
     return std::nullopt;
   if (const std::vector<NodeId> gateways = publisher_.get_node(orbital_node).list_awaited_gateways();
       !gateways.empty()) {

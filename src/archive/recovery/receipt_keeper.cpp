@@ -46,9 +46,7 @@ void ReceiptKeeper::handle_update(const MessageOrigin& origin, const ReceiptUpda
   if (update.generation != 0 && !update.is_recovering)
     recovery_observers.notify_observers(origin.node, update.generation - 1);
   if (book_.drop_superseded_receipts(update.verified_receipts)) store_timer_.arm_after(kStoreDelay);
-  for (const Receipt& receipt : update.new_receipts) {
-    if (accept_receipt(origin, receipt)) receipt_observers.notify_observers(receipt);
-  }
+  for (const Receipt& receipt : update.new_receipts) accept_receipt(origin, receipt);
 }
 
 void ReceiptKeeper::store_book() { put_node_record(context_.store, kReceiptsRecord, book_); }

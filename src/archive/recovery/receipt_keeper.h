@@ -15,8 +15,8 @@ class ReceiptKeeper {
   // Returns false if the receipt is of an earlier epoch: the store may then lack what the message states.
   bool accept_receipt(const MessageOrigin& gateway, const std::optional<Receipt>& receipt);
 
-  ObserverList<> generation_observers;                     // Earlier publications may have been undone.
-  ObserverList<const Receipt&> receipt_observers;          // A gateway has announced that its log has grown.
+  ObserverList<> generation_observers;  // Earlier publications may have been undone.
+
   ObserverList<NodeId, std::uint64_t> recovery_observers;  // That gateway has recovered in that epoch.
 
  private:

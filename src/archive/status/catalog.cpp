@@ -261,9 +261,9 @@ CatalogPage Catalog::list_statuses(const CatalogQuery& query) const {
   return page;
 }
 
-std::set<NodeId> Catalog::list_outdated_nodes() const {
+std::set<NodeId> Catalog::take_outdated_nodes() {
   const auto lock = acquire_lock();
-  std::set<NodeId> nodes;
+  std::set<NodeId> nodes = std::exchange(amended_nodes_, {});
   for (const TransferId& id : published_ids_) {
     if (pending_statuses_.contains(id)) nodes.insert(pending_statuses_.at(id).orbital_node);
   }

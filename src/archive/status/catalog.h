@@ -52,7 +52,8 @@ class Catalog {
   std::uint64_t get_last_serial() const;  // Of the newest durable record.
   CatalogCounts get_counts() const;       // Of all statuses.
   std::uint64_t get_missing_count() const;
-  std::set<NodeId> list_outdated_nodes() const;  // The database has publications of their pending pushes.
+  // The nodes with a push whose status in memory differs from an outcome that apply_change() has stored.
+  std::set<NodeId> take_outdated_nodes();
   std::uint64_t get_deletion_count() const { return deletion_count_; }  // That this process has applied.
   // How often a corrupt database was replaced by one that has only the recent statuses.
   std::uint64_t get_rebuild_count() const { return rebuild_count_; }
@@ -146,6 +147,7 @@ class Catalog {
   mutable std::unordered_map<std::string, TransferId> cached_ids_by_idempotency_key_;
   mutable std::deque<TransferId> cached_ids_;   // The oldest first.
   mutable std::set<TransferId> published_ids_;  // Pending in memory, although the database has their outcome.
+  std::set<NodeId> amended_nodes_;              // For take_outdated_nodes().
   CatalogCounts pending_counts_;
   PendingIndex pending_index_;
   mutable CatalogCounts unwritten_counts_;

@@ -186,6 +186,9 @@ void Catalog::apply_change(const CatalogChange& change) {
     for (const CatalogRow& row : change.rows) {
       if (row.status.direction == Direction::kPush && pending_statuses_.contains(row.status.id))
         published_ids_.insert(row.status.id);
+      if (row.is_amendment &&
+          (recent_statuses_.has_status(row.status.id) || cached_statuses_.contains(row.status.id)))
+        amended_nodes_.insert(row.status.orbital_node);
     }
   });
 }

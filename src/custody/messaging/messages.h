@@ -31,7 +31,7 @@ enum class MessageType {
   kStalledPullList,
   kPullOfferList,
   kInboxCheck,
-  kPullLogNotice,
+  kLogNotice,
   kDiskReport,
   kDiskReportReply,
   kBaseRequest,

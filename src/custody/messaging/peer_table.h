@@ -45,6 +45,10 @@ class PeerTable {
   // preferred gateway among this node and those in contact; one that cannot publish is the last choice. An
   // orbital node takes its relay station's choice.
   NodeId select_gateway(NodeId orbital_node) const;
+  // The owner while every gateway is available.
+  NodeId get_preferred_gateway(NodeId orbital_node) const {
+    return get_gateway_ranking(orbital_node).front();
+  }
   // Orbital nodes only: the station in contact that is most likely to reach other ground nodes, or kNoNode.
   NodeId select_relay_station() const;
 

@@ -21,8 +21,8 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       decommissions_(agent_.context, agent_.peers, agent_.router, command_log_, *archive.get_object_store()),
       vanished_files_(agent_.context.loop, agent_.context.problems, {catalog_, archive.get_object_store()},
                       agent_.context.cluster.get_node(agent_.context.self).name),
-      publication_(services.get_publisher_environment(), archive, agent_.context, agent_.peers, agent_.ledger,
-                   catalog_, statuses_, failures_, survey_, decommissions_, archive_monitor_),
+      publication_(services.get_publisher_environment(), archive, agent_.context, agent_.peers, agent_.router,
+                   agent_.ledger, catalog_, statuses_, failures_, survey_, decommissions_, archive_monitor_),
       space_(agent_.context, services.get_publisher_environment().file_system, *archive.get_object_store(),
              agent_.ledger, publication_.get_publisher(),
              {[this] { agent_.signals.broadcast_status(); },
@@ -54,11 +54,15 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
   record_deferred_deletions(agent_.context.store, *archive.get_object_store());
   agent_.ledger.subscribe(kSendEvents, std::bind_front(&GatewayRole::offer_to_owner, this));
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
-  agent_.peers.ownership_observers.add_observer([this] { owner_scan_.start(); });
+  agent_.peers.contact_observers.add_observer(std::bind_front(&GatewayRole::handle_contact_change, this));
+  agent_.peers.ownership_observers.add_observer([this] { handle_ownership_change(); });
+  agent_.signals.query_observers.add_observer(std::bind_front(&GatewayRole::handle_custody_query, this));
+  agent_.claims.signal_observers.add_observer(std::bind_front(&GatewayRole::handle_custody_signal, this));
+  agent_.router.add_handler<FinalNotice>(std::bind_front(&GatewayRole::handle_final_notice, this));
+  agent_.router.add_handler<LogNotice>(std::bind_front(&LogMonitor::handle_notice, &logs_));
+  archive_monitor_.epoch_observers.add_observer([this] { handle_new_epoch(); });
   agent_.peers.pause_observers.add_observer([this] { owner_scan_.start(); });
   connect_commands();
-  services.receipts.receipt_observers.add_observer(
-      std::bind_front(&Publisher::read_up_to, &publication_.get_publisher()));
   services.receipts.recovery_observers.add_observer(
       std::bind_front(&PublicationDriver::handle_recovery, &publication_));
   connect_pushes();
@@ -132,25 +136,58 @@ void GatewayRole::connect_pulls() {
     demands_.set_demand(origin.node, demand);
     pulls_.handle_demand(demand);
   });
-  agent_.router.add_handler<FinalNotice>([this](const MessageOrigin& origin, const FinalNotice& notice) {
-    const CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
-    if (entry != nullptr && entry->direction == Direction::kPull)
-      return pulls_.handle_final_notice(origin.node, *entry, notice);
-    if (origin.node == notice.orbital_node) pulls_.correct_outcome(notice);
-    if (const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
-        status && status->direction == Direction::kPull && !is_final(status->state) &&
-        agent_.context.is_gateway(origin.node) && is_final(notice.state))
-      return pulls_.finalize_mirrored_pull(status->orbital_node, notice);
-    log_refresher_.handle_final_notice(origin, notice);
-    publication_.handle_final_notice(origin, notice);
-  });
-  archive_monitor_.epoch_observers.add_observer([this] { pulls_.read_logs(); });
-  archive_monitor_.epoch_observers.add_observer([this] { shard_indexer_.repeat_indexing(); });
-  archive_monitor_.epoch_observers.add_observer([this] { spill_cleaner_.schedule_cleanup(); });
   archive_monitor_.obstacle_observers.add_observer([this] {
     statuses_.schedule_updates();
     if (!archive_monitor_.get_obstacle()) pulls_.read_logs();  // Other gateways have appended meanwhile.
   });
+}
+
+void GatewayRole::handle_contact_change(NodeId peer, ContactState state) {
+  if (state == ContactState::kOpen && agent_.context.is_gateway(peer)) logs_.handle_gateway_contact(peer);
+}
+
+void GatewayRole::handle_ownership_change() {
+  logs_.handle_ownership_change();
+  owner_scan_.start();
+}
+
+void GatewayRole::handle_new_epoch() {
+  publication_.read_logs();
+  pulls_.read_logs();
+  shard_indexer_.repeat_indexing();
+  spill_cleaner_.schedule_cleanup();
+}
+
+// Another gateway may have decided a transfer, and have stopped before it told anyone.
+void GatewayRole::handle_custody_query(NodeId peer, const CustodyQuery& query) {
+  if (agent_.context.is_orbital(peer)) publication_.schedule_read(peer);
+  for (const TransferId& id : query.ids) {
+    const CustodyEntry* entry = agent_.ledger.find_entry(id);
+    if (entry != nullptr && entry->direction == Direction::kPush)
+      publication_.schedule_read(entry->orbital_node);
+  }
+}
+
+void GatewayRole::handle_custody_signal(NodeId peer, const CustodySignal& signal) {
+  const auto is_decided_elsewhere = [this](const Holding& holding) {
+    return holding.is_released && !catalog_.has_final_status(holding.id);
+  };
+  if (agent_.context.is_orbital(peer) && std::ranges::any_of(signal.holdings, is_decided_elsewhere))
+    publication_.schedule_read(peer);
+}
+
+void GatewayRole::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {
+  const bool is_from_gateway = agent_.context.is_gateway(origin.node);
+  const CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
+  if (entry != nullptr && entry->direction == Direction::kPull)
+    return pulls_.handle_final_notice(origin.node, *entry, notice);
+  if (origin.node == notice.orbital_node) pulls_.correct_outcome(notice);
+  if (!is_from_gateway) return;
+  if (const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
+      status && status->direction == Direction::kPull && !is_final(status->state) && is_final(notice.state))
+    return pulls_.finalize_mirrored_pull(status->orbital_node, notice);
+  if (notice.receipt) logs_.handle_log_end({notice.orbital_node, *notice.receipt});
+  publication_.handle_final_notice(origin, notice);
 }
 
 void GatewayRole::submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,

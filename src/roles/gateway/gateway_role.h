@@ -11,12 +11,12 @@
 #include "roles/common/pull/demand_table.h"
 #include "roles/common/transfer_factory.h"
 #include "roles/gateway/bases/gateway_bases.h"
+#include "roles/gateway/log_monitor.h"
 #include "roles/gateway/pull/provisional_pulls.h"
 #include "roles/gateway/pull/pull_source.h"
 #include "roles/gateway/pull/shard_collector.h"
 #include "roles/gateway/pull/shard_indexer.h"
 #include "roles/gateway/push/chain_service.h"
-#include "roles/gateway/push/log_refresher.h"
 #include "roles/gateway/push/recovered_files.h"
 #include "roles/gateway/push/space_reserver.h"
 #include "roles/gateway/push/spill_cleaner.h"
@@ -86,6 +86,12 @@ class GatewayRole final : public TransferEndpoint {
   }
   void handle_space_blockage(const TransferId& id, const std::optional<Error>& error);
   void offer_to_owner(const CustodyEntry& entry);
+  void handle_contact_change(NodeId peer, ContactState state);
+  void handle_ownership_change();
+  void handle_new_epoch();
+  void handle_custody_query(NodeId peer, const CustodyQuery& query);
+  void handle_custody_signal(NodeId peer, const CustodySignal& signal);
+  void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
   void connect_pushes();
   void connect_pulls();
   void connect_commands();
@@ -125,19 +131,14 @@ class GatewayRole final : public TransferEndpoint {
   PublicationDriver publication_;
   SpaceReserver space_;
   OutcomeReconciler reconciler_;
-  LogRefresher log_refresher_{agent_.context,
-                              agent_.peers,
-                              agent_.ledger,
-                              agent_.signals,
-                              agent_.claims,
-                              catalog_,
-                              publication_.get_publisher()};
   ChainService chains_{agent_.context, agent_.router, agent_.ledger, statuses_,
                        decommissions_, survey_,       publication_};
   RecoveredFiles recovered_files_;
   GatewayBases bases_;
   SpillCleaner spill_cleaner_;
   PullSource pulls_;
+  LogMonitor logs_{agent_.context, agent_.peers, agent_.router, archive_monitor_, shards_.get_object_store(),
+                   publication_,   pulls_};
   ShardRecompressor recompressor_;
   ProvisionalPulls provisional_pulls_{
       agent_.context, agent_.ledger, sources_,

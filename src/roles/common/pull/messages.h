@@ -111,14 +111,6 @@ struct InboxCheck {
   OBT_FIELDS(ids, unknown_ids, sequences, last_requests)
 };
 
-// Between gateways: the sender has appended to the node's pull log.
-struct PullLogNotice {
-  static constexpr MessageType kType = MessageType::kPullLogNotice;
-  NodeId orbital_node = kNoNode;
-
-  OBT_FIELDS(orbital_node)
-};
-
 inline DigestPrefix get_digest_prefix(const Sha256Digest& digest) {
   return {digest[0], digest[1], digest[2], digest[3]};
 }

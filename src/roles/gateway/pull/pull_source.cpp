@@ -7,8 +7,7 @@
 namespace obt {
 namespace {
 
-constexpr Duration kPollInterval = 5s;
-constexpr std::uint64_t kPollsPerFullPoll = 12;  // A full poll also covers idle nodes.
+constexpr Duration kReportWaitInterval = 5s;
 constexpr Duration kReplyVerificationTime = 100ms;
 
 }  // namespace
@@ -40,13 +39,6 @@ PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& ro
                     std::bind_front(&PullSource::update_pull, this));
   router_.add_handler<StalledPullList>(std::bind_front(&PullSource::handle_stalled_pulls, this));
   router_.add_handler<InboxCheck>(std::bind_front(&PullSource::handle_inbox_check, this));
-  router_.add_handler<PullLogNotice>([this](const MessageOrigin& origin, const PullLogNotice& notice) {
-    if (context_.is_gateway(origin.node) && context_.is_orbital(notice.orbital_node))
-      get_node(notice.orbital_node).issuer.get_follower().schedule_read();
-  });
-  peers_.contact_observers.add_observer([this](NodeId peer, ContactState) {
-    if (context_.is_gateway(peer)) read_logs();
-  });
   peers_.ownership_observers.add_observer([this] {
     for (const auto& [orbital_node, node] : nodes_) resume_requests(orbital_node);
   });
@@ -62,7 +54,6 @@ PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& ro
     for (const auto& [orbital_node, node] : nodes_) handle_log_end(orbital_node);
   });
   offers_.sent_observers.add_observer(std::bind_front(&PullSource::confirm_offers, this));
-  poll_timer_.arm_after(kPollInterval);
 }
 
 PullSource::NodePulls& PullSource::get_node(NodeId orbital_node) {
@@ -217,8 +208,11 @@ void PullSource::submit_request(const CustodyEntry& entry) {
     return node.issuer.add_outcome(request, status.state, status.sequence, *status.final_time);
   }
   const TicketBook& book = node.issuer.get_book();
-  if (awaits_ticket(request) && !book.contains(entry.id) && request.ticket->boot_id != node.reported_boot_id)
+  if (awaits_ticket(request) && !book.contains(entry.id) &&
+      request.ticket->boot_id != node.reported_boot_id) {
     node.awaits_report = true;
+    report_wait_timer_.arm_after(kReportWaitInterval);
+  }
   node.issuer.add_request(entry);
   if (entry.is_closed()) {
     const WallTime now = context_.get_wall_time();
@@ -257,6 +251,24 @@ void PullSource::read_logs() {
   for (auto& [orbital_node, node] : nodes_) node.issuer.get_follower().schedule_read();
 }
 
+void PullSource::read_log(NodeId orbital_node) {
+  get_node(orbital_node).issuer.get_follower().schedule_read();
+}
+
+void PullSource::read_up_to(NodeId orbital_node, const Receipt& end) {
+  const LogFollower<PullRecord>& follower = get_node(orbital_node).issuer.get_follower();
+  if (end.log != follower.get_log().get_key() ? end.position.next_index > 0
+                                              : end.position.next_index > follower.get_position().next_index)
+    read_log(orbital_node);
+}
+
+void PullSource::apply_record(const LogEnd& log) {
+  if (log.end.log != get_log_key(log.orbital_node)) return read_log(log.orbital_node);
+  get_node(log.orbital_node)
+      .issuer.get_follower()
+      .apply_record(log.start, log.end.position, decode_record<PullRecord>(log.end.log, log.record));
+}
+
 bool PullSource::has_read_logs() const {
   return std::ranges::all_of(
       nodes_, [](const auto& item) { return item.second.issuer.get_follower().has_reached_end(); });
@@ -275,17 +287,16 @@ bool PullSource::may_serve_pulls(NodeId orbital_node) const {
          commands_.has_reached_end();
 }
 
-// Notices of other gateways can be lost. If every ground node is heard, none hides a request.
-void PullSource::poll_logs() {
+// If every ground node is heard, none hides a request.
+void PullSource::end_report_waits() {
   const bool has_silent_node = std::ranges::any_of(peers_.list_other_ground_nodes(),
                                                    [this](NodeId peer) { return !peers_.is_open(peer); });
-  const bool is_full_poll = ++poll_count_ % kPollsPerFullPoll == 0;
   for (auto& [orbital_node, node] : nodes_) {
-    node.awaits_report = node.awaits_report && has_silent_node;
-    if (is_full_poll || sources_.is_in_contact(orbital_node) || !node.issuer.get_book().empty())
-      node.issuer.get_follower().schedule_read();
+    if (!node.awaits_report) continue;
+    if (has_silent_node) return report_wait_timer_.arm_after(kReportWaitInterval);
+    node.awaits_report = false;
+    resume_requests(orbital_node);
   }
-  poll_timer_.arm_after(kPollInterval);
 }
 
 std::optional<Reason> PullSource::find_history_wait(NodeId orbital_node, const std::string& stream) const {
@@ -385,9 +396,9 @@ void PullSource::handle_log_advance(NodeId orbital_node, bool is_own_record) {
   const LogFollower<PullRecord>& follower = get_node(orbital_node).issuer.get_follower();
   router_.send_message(
       orbital_node, ReceiptUpdate{.new_receipts = {{follower.get_log().get_key(), follower.get_position()}}});
-  for (const NodeId gateway : peers_.get_open_gateways())
-    router_.send_message(gateway, PullLogNotice{orbital_node});
 }
+
+void PullSource::announce_log_end(LogEnd log) { broadcast_log_end(peers_, router_, std::move(log)); }
 
 void PullSource::handle_log_end(NodeId orbital_node) {
   offers_.schedule_offers(orbital_node);

@@ -33,6 +33,9 @@ class PullSource final : private TicketListener {
   void finalize_mirrored_pull(NodeId orbital_node, const FinalNotice& notice);  // From another gateway.
   void correct_outcome(const FinalNotice& notice);  // From the node of a pull that has ended in the log.
   void read_logs();
+  void read_log(NodeId orbital_node);
+  void read_up_to(NodeId orbital_node, const Receipt& end);
+  void apply_record(const LogEnd& log);
   void finalize_content(const CustodyEntry& entry) {
     get_node(entry.orbital_node).issuer.finalize_content(entry.id);
   }
@@ -70,10 +73,11 @@ class PullSource final : private TicketListener {
   void handle_presence_change(const TransferId& id, InboxSequence sequence) override;
   void handle_log_advance(NodeId orbital_node, bool is_own_record) override;
   void handle_log_end(NodeId orbital_node) override;
+  void announce_log_end(LogEnd log) override;
 
   NodePulls& get_node(NodeId orbital_node);
   void restore_state();
-  void poll_logs();
+  void end_report_waits();
   void submit_request(const CustodyEntry& entry);
   void handle_inbox_check(const MessageOrigin& origin, const InboxCheck& answer);
   void apply_decommission(const CustodyEntry& entry);
@@ -110,10 +114,9 @@ class PullSource final : private TicketListener {
   EntryTable<std::optional<AbandonedPrefix>> abandoned_prefixes_{ledger_};
   std::map<NodeId, NodePulls> nodes_;
   std::set<NodeId> unestimated_nodes_;  // They have new ground requests.
-  std::uint64_t poll_count_ = 0;
   LedgerScan decommission_scan_{context_.loop, ledger_,
                                 std::bind_front(&PullSource::apply_decommission, this)};
-  Timer poll_timer_{context_.loop, [this] { poll_logs(); }};
+  Timer report_wait_timer_{context_.loop, [this] { end_report_waits(); }};
 };
 
 }  // namespace obt

@@ -340,6 +340,13 @@ void TicketIssuer::complete_record(PullRecord& record) const {
   ground_requests_.begin_append();
 }
 
+void TicketIssuer::handle_append(const LogPosition& start, const LogSegment<PullRecord>& segment) {
+  listener_.announce_log_end({orbital_node_,
+                              {follower_.get_log().get_key(), segment.end},
+                              start,
+                              encode_record(segment.records.front())});
+}
+
 void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
   context_.problems.clear_problem(kPullLogUnavailable, context_.get_name(orbital_node_));
   ground_requests_.record_store_result(std::nullopt);
@@ -378,6 +385,8 @@ void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
   for (const PullRecord& record : segment.records) {
     for (const IssuedTicket& ticket : record.tickets) is_own_record |= ground_requests_.apply_ticket(ticket);
   }
+  if (is_own_record && !segment.is_appended)
+    listener_.announce_log_end({orbital_node_, {follower_.get_log().get_key(), segment.end}});
   listener_.handle_log_advance(orbital_node_, is_own_record);
 }
 

@@ -5,6 +5,7 @@
 #include "archive/status/source_tracker.h"
 #include "custody/order/ticket_book.h"
 #include "roles/common/pull/messages.h"
+#include "roles/gateway/log_notice.h"
 #include "roles/gateway/pull/ground_requests.h"
 #include "roles/gateway/pull/pull_log_locator.h"
 #include "roles/gateway/pull/shard_server.h"
@@ -29,6 +30,7 @@ class TicketListener {
   virtual void handle_presence_change(const TransferId& id, InboxSequence sequence) = 0;
   virtual void handle_log_advance(NodeId orbital_node, bool is_own_record) = 0;
   virtual void handle_log_end(NodeId orbital_node) = 0;
+  virtual void announce_log_end(LogEnd log) = 0;  // To the other gateways.
 };
 
 class TicketIssuer final : private LogClient<PullRecord> {
@@ -67,6 +69,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
     return locator_.locate_log(node_config_, key, position);
   }
   void complete_record(PullRecord& record) const override;
+  void handle_append(const LogPosition& start, const LogSegment<PullRecord>& segment) override;
   void apply_records(const LogSegment<PullRecord>& segment) override;
   void handle_log_end() override { listener_.handle_log_end(orbital_node_); }
   void handle_store_error(const Error& error, const std::optional<PullRecord>& uncertain_record) override;

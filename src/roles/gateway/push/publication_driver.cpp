@@ -5,12 +5,13 @@
 namespace obt {
 
 PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Archive& archive,
-                                     const NodeContext& context, PeerTable& peers, Ledger& ledger,
-                                     Catalog& catalog, StatusPublisher& statuses, FailureDetector& failures,
-                                     GroundSurvey& survey, DecommissionList& decommissions,
-                                     ArchiveMonitor& monitor)
+                                     const NodeContext& context, PeerTable& peers, MessageRouter& router,
+                                     Ledger& ledger, Catalog& catalog, StatusPublisher& statuses,
+                                     FailureDetector& failures, GroundSurvey& survey,
+                                     DecommissionList& decommissions, ArchiveMonitor& monitor)
     : context_(context),
       peers_(peers),
+      router_(router),
       ledger_(ledger),
       catalog_(catalog),
       statuses_(statuses),
@@ -18,10 +19,11 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
       survey_(survey),
       decommissions_(decommissions),
       monitor_(monitor),
+      store_(archive.get_object_store()),
       publisher_(std::make_unique<Publisher>(environment, static_cast<PublisherClient&>(*this),
                                              archive.get_object_store())),
       indexer_(context.loop, context.problems, catalog, archive.get_object_store(), *publisher_,
-               context.get_name(context.self)),
+               context.cluster, context.get_name(context.self)),
       recovery_(context, monitor, catalog, archive.get_object_store(), *publisher_),
       release_gate_(context, ledger, catalog, statuses, monitor, archive.get_object_store(),
                     std::bind_front(&PublicationDriver::handle_file_state, this)) {
@@ -50,9 +52,62 @@ bool PublicationDriver::has_outcome(const TransferId& id) const {
 }
 
 void PublicationDriver::refresh_logs() {
-  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital))
-    publisher_->get_node(node).refresh_outcomes();
+  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
+    if (publisher_->find_node(node) != nullptr) read_log(node);
+  }
   status_scan_.start();
+}
+
+void PublicationDriver::read_logs() {
+  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) read_log(node);
+}
+
+void PublicationDriver::read_log(NodeId orbital_node) {
+  if (context_.is_orbital(orbital_node)) publisher_->get_node(orbital_node).refresh_outcomes();
+}
+
+void PublicationDriver::schedule_read(NodeId orbital_node) {
+  constexpr Duration kReadDelay = 100ms;
+  outdated_nodes_.insert(orbital_node);
+  read_timer_.arm_after(kReadDelay);
+}
+
+// During a rolling rename, another gateway has another name for the node.
+NodePublisher* PublicationDriver::find_publisher(NodeId orbital_node, const std::string& log_key) const {
+  NodePublisher* publisher = publisher_->find_node(orbital_node);
+  return publisher != nullptr && publisher->get_log_key() == log_key ? publisher : nullptr;
+}
+
+void PublicationDriver::read_up_to(NodeId orbital_node, const Receipt& end) {
+  NodePublisher* publisher = find_publisher(orbital_node, end.log);
+  if (publisher == nullptr) return indexer_.index_up_to(Path(end.log).filename(), end.position);
+  if (publisher->get_log_end() < end.position.next_index) publisher->refresh_outcomes();
+}
+
+void PublicationDriver::apply_batch(const LogEnd& log) {
+  auto commit = decode_record<CommitRecord>(log.end.log, log.record);
+  if (NodePublisher* publisher = find_publisher(log.orbital_node, log.end.log))
+    return publisher->apply_batch(log.start, log.end.position, std::move(commit));
+  const std::string name = Path(log.end.log).filename();
+  if (!context_.is_orbital(log.orbital_node) || name != context_.get_name(log.orbital_node))
+    return indexer_.index_up_to(name, log.end.position);
+  for (const Decision& decision : commit.decisions) {
+    // Only a publisher applies several decisions of one push in the order of the log.
+    if (catalog_.has_final_status(decision.manifest.id)) return read_log(log.orbital_node);
+    if (const auto outcome = to_outcome(decision, name, *store_)) handle_outcome(*outcome);
+  }
+  indexer_.add_batches(name, log.end.position, {std::move(commit)});
+}
+
+void PublicationDriver::handle_batches(NodeId orbital_node, const std::string& node_name,
+                                       const LogPosition& start, const BatchSegment& segment) {
+  indexer_.add_batches(node_name, segment.end, segment.records);
+  if (peers_.get_open_gateways().empty() || !(segment.is_appended || is_owner(orbital_node))) return;
+  broadcast_log_end(peers_, router_,
+                    {orbital_node,
+                     {format_log_key(Direction::kPush, node_name), segment.end},
+                     start,
+                     segment.is_appended ? encode_record(segment.records.front()) : Bytes()});
 }
 
 void PublicationDriver::handle_recovery(NodeId gateway, std::uint64_t epoch) {
@@ -71,7 +126,10 @@ std::vector<NodeId> PublicationDriver::list_unrecovered_gateways() const {
 
 // The publisher may skip old batches, which the indexer then reads.
 void PublicationDriver::refresh_catalog(const std::string& node_name, std::function<void()> callback) {
-  if (!publisher_->list_log_ends().contains(node_name)) return indexer_.index_logs(std::move(callback));
+  if (!publisher_->list_log_ends().contains(node_name)) {
+    indexer_.request_read(node_name);
+    return indexer_.index_logs(std::move(callback));
+  }
   publisher_->get_node(context_.cluster.get_node(node_name).id)
       .refresh_outcomes([this, callback = std::move(callback)] { indexer_.index_logs(callback); });
 }
@@ -189,10 +247,8 @@ void PublicationDriver::supply_failed_pushes(const CustodyEntry& source) {
 
 void PublicationDriver::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {
   if (!context_.is_gateway(origin.node)) return;
-  // During a rolling rename, the sender has another name for the node.
-  if (notice.receipt && notice.receipt->log.starts_with(kPublicationLogsKey) &&
-      notice.receipt->log != format_log_key(Direction::kPush, context_.get_name(notice.orbital_node)))
-    refresh_catalog(Path(notice.receipt->log).filename(), [] {});
+  // The mirrored status of a push can arrive after the indexer has stored its outcome.
+  if (catalog_.find_status(notice.id) && !catalog_.has_final_status(notice.id)) read_log(notice.orbital_node);
   // The publication log lacks the abandonment of a push that had neither manifest nor successor.
   if (notice.state != TransferState::kAbandoned) return;
   const std::optional<TransferStatus> status = catalog_.find_status(notice.id);

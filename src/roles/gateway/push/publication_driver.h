@@ -8,6 +8,7 @@
 #include "archive/publication/archive.h"
 #include "archive/recovery/log_recovery.h"
 #include "archive/status/status_publisher.h"
+#include "roles/gateway/log_notice.h"
 #include "roles/gateway/push/failure_detector.h"
 #include "roles/gateway/push/ground_survey.h"
 #include "roles/gateway/push/release_gate.h"
@@ -17,9 +18,9 @@ namespace obt {
 class PublicationDriver final : private PublisherClient {
  public:
   PublicationDriver(const PublisherEnvironment& environment, Archive& archive, const NodeContext& context,
-                    PeerTable& peers, Ledger& ledger, Catalog& catalog, StatusPublisher& statuses,
-                    FailureDetector& failures, GroundSurvey& survey, DecommissionList& decommissions,
-                    ArchiveMonitor& monitor);
+                    PeerTable& peers, MessageRouter& router, Ledger& ledger, Catalog& catalog,
+                    StatusPublisher& statuses, FailureDetector& failures, GroundSurvey& survey,
+                    DecommissionList& decommissions, ArchiveMonitor& monitor);
 
   Publisher& get_publisher() const { return *publisher_; }
   CatalogIndexer& get_indexer() { return indexer_; }
@@ -29,6 +30,12 @@ class PublicationDriver final : private PublisherClient {
   // Whether the gateway takes no data of the transfer: it is final, and its file is not logged as missing.
   bool has_outcome(const TransferId& id) const override;
   void refresh_catalog(const std::string& node_name, std::function<void()> callback);  // See Engine.
+  void read_logs();                                                                    // Loads all of them.
+  void read_log(NodeId orbital_node);                                                  // Loads it.
+  void schedule_read(NodeId orbital_node);  // The same, after a delay in which further requests are merged.
+  // These two load the log only if the catalog alone cannot take its outcomes.
+  void read_up_to(NodeId orbital_node, const Receipt& end);
+  void apply_batch(const LogEnd& log);
   void handle_recovery(NodeId gateway, std::uint64_t epoch);
   void abandon_predecessors(CustodyEntry& entry);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
@@ -50,6 +57,11 @@ class PublicationDriver final : private PublisherClient {
   void handle_missing_base(const TransferId& id) override;
   void handle_store_error(NodeId orbital_node, const std::optional<TransferId>& id,
                           const std::optional<Error>& error) override;
+  bool is_initial_node(NodeId orbital_node) const override {
+    return monitor_.get_epoch() > 0 || peers_.get_preferred_gateway(orbital_node) == context_.self;
+  }
+  void handle_batches(NodeId orbital_node, const std::string& node_name, const LogPosition& start,
+                      const BatchSegment& segment) override;
   std::size_t get_history_capacity() const override { return kRecentStatusCount; }
   void load_outcomes(const std::vector<TransferId>& ids, const std::function<void()>& callback) override;
   std::uint64_t get_missing_sequence(const TransferId& id) const override {
@@ -73,6 +85,7 @@ class PublicationDriver final : private PublisherClient {
   void handle_obstacle(NodeId orbital_node, const TransferId& id, const Obstacle& obstacle) override;
 
   void refresh_logs();
+  NodePublisher* find_publisher(NodeId orbital_node, const std::string& log_key) const;
   void handle_entry_change(CustodyEntry& entry);
   void submit_to_publisher(CustodyEntry& entry);
   void update_missing_push(CustodyEntry& entry);
@@ -87,6 +100,7 @@ class PublicationDriver final : private PublisherClient {
 
   const NodeContext& context_;
   PeerTable& peers_;
+  MessageRouter& router_;
   Ledger& ledger_;
   Catalog& catalog_;
   StatusPublisher& statuses_;
@@ -95,11 +109,16 @@ class PublicationDriver final : private PublisherClient {
   const DecommissionList& decommissions_;
   ArchiveMonitor& monitor_;
   StoredEntryTable<bool> predecessor_abandonments_{ledger_, RecordSection::kPredecessorAbandonment};
+  const std::shared_ptr<ObjectStore> store_;
   std::unique_ptr<Publisher> publisher_;
   CatalogIndexer indexer_;
   LogRecovery recovery_;
   ReleaseGate release_gate_;
   std::set<std::pair<Sha256Digest, TransferId>> failed_pushes_;
+  std::set<NodeId> outdated_nodes_;
+  Timer read_timer_{context_.loop, [this] {
+                      for (const NodeId node : std::exchange(outdated_nodes_, {})) read_log(node);
+                    }};
   LedgerScan supply_scan_{context_.loop, ledger_,
                           std::bind_front(&PublicationDriver::supply_failed_pushes, this)};
   LedgerScan entry_scan_{context_.loop, ledger_,
