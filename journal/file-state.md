@@ -21,8 +21,7 @@ or satellites that were out of contact keep their copies. The simulator's `prune
 
 **Also found.** A gateway that was not the owner dropped even a complete copy of a missing file. It now publishes it.
 
-**Limits.** A file that is lost between the read and the notice's arrival is lost like any visible file. An `rm` during the staging of a republication leaves an object that `verify` names. Damage that keeps a file's
-length is found only by `verify` and `prune`.
+**Limits.** A file that is lost between the read and the notice's arrival is lost like any visible file. 
 
 **A lead that is no bug.** Predecessors were first seen visible 4 s after `abandon --predecessors` was acknowledged, with a starved store. The command is acknowledged once it is logged, and the publication log then decides
 between it and a batch that is already open. That is by reading; the run was not repeated. The manual now says so.
@@ -31,4 +30,29 @@ between it and a batch that is already open. That is by reading; the run was not
 
 **Found by a later tester.** Under concurrent `prune` and gateway pauses, `verify` and `prune --vanished` named files that the other gateway had deleted. No file was lost.
 The scan for vanished files read the deletions only before the objects, and a deletion did not apply to an outcome that the catalog had yet to write. Both are fixed.
-The length check misses a directory's member that is truncated within its last 512-byte block, because the tar archive keeps its length. That is an expected failure in `test_file_states.py`.
+The length check misses a directory's member that is truncated within its last 512-byte block, because the tar archive keeps its length.
+
+## Damage that keeps the length
+
+A satellite usually asks about a push in its next contact, so that query is the main path, and a hash of 40 GB would add half a minute to it.
+
+| Option, on paper | Verdict |
+|---|---|
+| Hash before each release | It reads the archive twice. |
+| Hash samples | It misses almost any small damage. |
+| Compare modification times with the publication's time | A clock would decide, and `cp -p` sets any time. |
+| An extended attribute or a record beside each object | One more write and sync for each file. |
+| The ETag of the completed upload | The commit must follow from the intent, which precedes the completion. |
+| **The fingerprint of the staged object in the decision; on S3, the upload's `x-amz-meta-sha256`** | Chosen. Staging already took sizes and modification times before its read-back, so it costs 9 bytes in each decision, and one `stat` for each member or one HEAD. |
+
+A mismatch proves nothing, because a restore changes every time. So it only causes a hash, in a job of its own, whose result is kept for that fingerprint: a blocked file is read every 5 s, and hashed once.
+That also replaced the special case for shared paths. A deletion now inspects an object only if another push has its path.
+
+What remains is damage that no write caused, such as a bad sector, and a tool that rewrites an S3 object with its old metadata. Only reading finds those, and they are as likely a minute after the release.
+
+The first unit test passed an overwritten file: the simulated disk counted writes for each file, so two files had equal stamps. Its stamps now differ, as real times do.
+
+## `rm` during a republication
+
+Confirmed with a proxy that holds the completion of the upload. The deletion of a missing file names no key, and looked for the object only once. Now the gateway that publishes a file again reads the deletions after
+its commit, so whichever is second removes the object. If it crashes in between, the object stays, and `verify` names it. Any gateway could finish that, but a replayed commit would then remove a file that a user has copied back.

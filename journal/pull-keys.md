@@ -42,6 +42,11 @@ A new key takes up to 16 lookups in the catalog instead of about 4, and 8 if it 
 A satellite of 0.4.0 waits 3 s for each repeated pull in a contact, and then returns the first transfer with `awaits_shard_check`. It repeats the question twice a second in contacts until its upgrade,
 and no longer gets a replaced shard that way.
 
+## The command of 0.4.0 and a current gateway
+
+That command still sends `KEY/NODE_NAME`, so one key delivered twice if both commands used it. A request does not name its client's release, and other clients of the API may use such suffixes themselves,
+so they can be neither refused nor stripped. The lookup tries the key with and without the suffix. The old command hashes a key that would exceed 256 bytes; that one is not found if the new command came first.
+
 ## A catalog that was rebuilt
 
 A model that tested the change found that "from the log" meant "from the catalog, which has applied the log". The log's position is in the journal, so a deleted or damaged

@@ -41,6 +41,7 @@ HttpResponse create_token(const ApiCall& call) {
     token.stream_prefixes = parse_parameter(call.query, "stream_prefixes", parse_stream_prefixes);
   Json document = describe_token(token);
   document["token"] = call.node.get_token_store().create_token(token, call.token.name);
+  call.node.fill_token_reserve();
   return make_json_response(document);
 }
 
@@ -52,7 +53,7 @@ HttpResponse list_tokens(const ApiCall& call) {
 }
 
 HttpResponse revoke_token(const ApiCall& call) {
-  const ApiToken token = call.node.get_token_store().revoke_token(get_required_parameter(call.query, "name"));
+  const ApiToken token = call.node.revoke_token(get_required_parameter(call.query, "name"));
   call.node.run_on_engine([](Engine& engine) { engine.record_revocation(); });
   return make_json_response(describe_token(token));
 }

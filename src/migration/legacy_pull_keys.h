@@ -13,5 +13,10 @@ namespace obt {
 std::vector<std::string> list_legacy_pull_keys(const std::string& key, NodeId destination,
                                                std::vector<std::string> node_names,
                                                const std::string& shard_name);
+// `obt pull --to` of those releases appends a suffix to the user's key, also when it calls a current gateway.
+// Returns what the command of the other release sends for the same request.
+std::vector<std::string> list_command_key_aliases(const std::string& key,
+                                                  const std::vector<std::string>& node_names,
+                                                  const std::string& shard_name);
 
 }  // namespace obt

@@ -7,6 +7,7 @@
 
 namespace obt {
 
+// No migration changes the keys of which a copy lists descendants or later children.
 class MigratedView final : public GuardedStore {
  public:
   using GuardedStore::GuardedStore;

@@ -3,13 +3,16 @@
 import os
 import re
 import signal
+import subprocess
+import threading
 
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
 from archive_cluster import copy_path, remove_path
 from command_support import open_connection, push_path, send_request
 from lab_support import wait_until
-from test_store_restore import publish_without_telling_the_node
+from s3_support import BUCKET, FaultyProxy
+from test_store_restore import publish_without_telling_the_node, refuse_writes
 
 # ruff: noqa: F811
 
@@ -35,6 +38,8 @@ def inject_fault(cluster, fault):
         remove_path((cluster.store / KEY).parent)
     elif fault == "truncated":
         os.truncate(cluster.store / KEY, 1)
+    elif fault == "overwritten":
+        (cluster.store / KEY).write_text("bbcb")
     elif fault == "path_reused":  # The restored log lacks the push, and other bytes have its path and length.
         for path in sorted(cluster.store.glob("records/sat-01/*"))[-2:]:
             path.unlink()
@@ -46,7 +51,7 @@ def inject_fault(cluster, fault):
 
 @on_directory_store
 @pytest.mark.parametrize("gateway", ["running", "paused", "restarted"])
-@pytest.mark.parametrize("fault", ["removed", "truncated", "path_reused", "unmounted"])
+@pytest.mark.parametrize("fault", ["removed", "truncated", "overwritten", "path_reused", "unmounted"])
 def test_satellite_neither_releases_nor_resends_until_the_store_is_repaired(cluster, fault, gateway):
     transfer = publish_without_telling_the_node(cluster, "bbbb")
     copy_path(cluster.store, cluster.directory / "intact")
@@ -63,7 +68,7 @@ def test_satellite_neither_releases_nor_resends_until_the_store_is_repaired(clus
     # Its custody signal shows that the satellite has reached the gateway.
     successor = cluster.submit_file("c")
     wait_until(lambda: cluster.get_status(successor).get("custody_bytes") == 1)
-    if fault in ("removed", "truncated"):
+    if fault in ("removed", "truncated", "overwritten"):
         wait_for_blocked_release(cluster)
         cluster.wait_for_file(successor)
     else:
@@ -118,7 +123,6 @@ def test_deleted_push_is_released_and_not_published_again(cluster, gateway):
     assert not (cluster.store / KEY).exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tar archive keeps its padded length")
 @on_directory_store
 def test_satellite_keeps_a_directory_whose_small_member_is_truncated(cluster, tmp_path):
     (tmp_path / "checkpoint").mkdir()
@@ -133,3 +137,51 @@ def test_satellite_keeps_a_directory_whose_small_member_is_truncated(cluster, tm
     cluster.start_nodes("sat-01")
     wait_until(lambda: is_released(cluster, transfer) or "release_blocked" in cluster.list_problem_kinds())
     assert not is_released(cluster, transfer)
+
+
+@pytest.mark.parametrize("cluster", ["s3"], indirect=True)
+def test_satellite_keeps_a_file_until_its_replacement_in_a_bucket_is_intact(cluster):
+    def replace_object(content):
+        url = f"http://127.0.0.1:{cluster.minio.port}/{BUCKET}/fleet/{KEY}"
+        credentials = f"{os.environ['AWS_ACCESS_KEY_ID']}:{os.environ['AWS_SECRET_ACCESS_KEY']}"
+        options = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", credentials]
+        options += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-X", "PUT", "--data-binary", content]
+        subprocess.run(["curl", "--fail", "--silent", *options, url], check=True)
+
+    transfer = publish_without_telling_the_node(cluster, "bbbb")
+    replace_object("bbcb")
+    cluster.start_nodes("sat-01")
+    wait_for_blocked_release(cluster)
+    assert not is_released(cluster, transfer)
+    replace_object("bbbb")
+    wait_until(lambda: is_released(cluster, transfer))
+
+
+@pytest.mark.parametrize("cluster", ["s3"], indirect=True)
+def test_rm_during_a_republication_leaves_no_object(cluster):
+    transfer = publish_without_telling_the_node(cluster, "bbbb")
+    inject_fault(cluster, "removed")
+    is_exposing, is_deleted, is_exposed = threading.Event(), threading.Event(), threading.Event()
+
+    def delay_exposure(request, body):
+        if request.command != "POST" or f"{KEY}?uploadId" not in request.path:
+            return None
+        is_exposing.set()
+        is_deleted.wait(60)
+        response = request.forward_request(body)
+        if response[0] == 200:
+            is_exposed.set()
+        return response
+
+    with FaultyProxy(cluster.minio.port, [None]) as proxy:
+        refuse_writes(cluster, proxy, lambda _: False)
+        proxy.intercept_request = delay_exposure
+        cluster.start_nodes("sat-01")
+        wait_for_blocked_release(cluster)
+        cluster.run_command("archive-1", "archive", "accept")
+        assert is_exposing.wait(60)
+        cluster.run_command("archive-1", "rm", transfer["id"])
+        is_deleted.set()
+        assert is_exposed.wait(60)
+        wait_until(lambda: not (cluster.store / KEY).exists())
+        assert cluster.list_files() == {}

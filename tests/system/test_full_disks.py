@@ -72,6 +72,21 @@ def test_orbital_node_delivers_and_frees_its_push_on_a_full_disk(mount_disk, fle
     fleet.publish_file("next")
 
 
+@pytest.mark.parametrize("node", ["sat-01", "archive-1"])
+def test_tokens_are_revoked_on_a_full_disk(mount_disk, fleet, node):
+    disk = fleet.get_data_directory(node)
+    mount_disk(disk, 80)
+    fleet.start_nodes(node)
+    for name in ("first", "second", "kept"):
+        fleet.run_command(node, "token", "create", name, "--role", "read")
+    for name in ("first", "second"):
+        fill_disk(disk)
+        fleet.run_command(node, "token", "revoke", name)
+    fleet.kill_nodes(node)
+    fleet.start_nodes(node)
+    assert [token["name"] for token in fleet.run_json(node, "token", "list")["tokens"]] == ["kept"]
+
+
 @pytest.mark.parametrize(
     ("has_catalog_reserve", "journal_reserve_bytes"),
     [

@@ -97,9 +97,6 @@ def test_base_without_a_record_stays_if_it_is_the_only_copy(fleet, tmp_path):
     assert only_copy.exists()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it takes effect, but reports a later failed write"
-)
 def test_accept_succeeds_in_a_full_store(mount_disk, fleet):
     mount_shared_disk(mount_disk, fleet, 100)
     fleet.start_nodes(*fleet.nodes)
@@ -107,3 +104,4 @@ def test_accept_succeeds_in_a_full_store(mount_disk, fleet):
     shutil.rmtree(fleet.directory / "disk/archive/objects/sat-01/s")
     fill_disk(fleet.directory / "disk")
     fleet.run_command("archive-1", "archive", "accept")
+    assert (fleet.directory / "disk/archive/identity/epochs/1").exists()

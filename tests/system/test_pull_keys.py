@@ -1,12 +1,13 @@
 """One idempotency key is one request: each node id gets each shard once."""
 
 import itertools
+import json
 import os
 from pathlib import Path
 
 import pytest
 from archive_cluster import remove_path
-from lab_support import OBT, wait_until
+from lab_support import OBT, OLD_OBT, run_obt, wait_until
 from mixed_cluster import MixedCluster, requires_old_release
 from shard_support import put_shard
 
@@ -194,3 +195,19 @@ def test_key_keeps_the_replaced_shard_that_the_old_release_delivered(cluster, no
     cluster.upgrade_nodes("gs-01", "sat-01")
     assert request_pull(cluster, node, "--wait")["id"] == pull["id"]
     assert len(cluster.list_files(node="sat-01")) == 2
+
+
+@requires_old_release
+@pytest.mark.parametrize("binaries", [(OLD_OBT, OBT), (OBT, OLD_OBT)], ids=["old_first", "new_first"])
+def test_commands_of_both_releases_share_a_key(cluster, binaries):
+    cluster.start_nodes("archive-1")
+    for name in ("set/a", "set/b", "single"):
+        put_shard(cluster, name)
+    for target in ("set/", "single"):
+        arguments = ("pull", target, "--stream", "s", "--to", "sat-01", "--idempotency-key", target)
+        options = ("--json", "--cluster", cluster.cluster_file, "--node", "archive-1")
+        first, second = (
+            json.loads(run_obt(*arguments, *options, binary=binary).stdout)["transfers"]
+            for binary in binaries
+        )
+        assert list_ids(first) == list_ids(second)

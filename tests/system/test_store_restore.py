@@ -630,7 +630,7 @@ def accept_rollback_in_full_store(cluster, proxy, is_full):
     """From the record of epoch 1 on, `proxy` refuses each write while is_full() is true."""
     refuse_writes(cluster, proxy, lambda _: (cluster.store / "identity/epochs/1").exists() and is_full())
     wait_until(lambda: "store_rolled_back" in cluster.list_problem_kinds())
-    cluster.run_command("archive-1", "archive", "accept", expected_status=None)
+    cluster.run_command("archive-1", "archive", "accept")
     wait_until(lambda: "store_unavailable" in cluster.list_problem_kinds())
 
 
@@ -644,7 +644,7 @@ def test_prune_frees_a_store_that_is_too_full_to_finish_a_recovery(cluster):
         refuse_writes(cluster, proxy, lambda _: False)
         wait_until(lambda: "store_rolled_back" in cluster.list_problem_kinds())
         proxy.intercept_request = create_full_store_interceptor(cluster.store)
-        cluster.run_command("archive-1", "archive", "accept", expected_status=None)
+        cluster.run_command("archive-1", "archive", "accept")
         wait_until(lambda: not cluster.run_json("archive-1", "status")["is_catching_up"])
         cluster.run_command("archive-1", "prune", "--keep", 1)
         assert cluster.list_files() == {3: "c"}

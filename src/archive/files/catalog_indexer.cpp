@@ -260,8 +260,19 @@ void CatalogIndexer::handle_tick() {
 
 // It is a job of its own, because a store may deny some removals for good.
 JobAttempt CatalogIndexer::prepare_removal() {
-  return {[this] { files_.finish_deletions(); },
-          [this] { removal_job_.schedule_attempt(kFileCheckInterval); }};
+  return {[this, republished_files = republished_files_] {
+            for (const TransferStatus& file : republished_files) files_.finish_republication(file);
+            files_.finish_deletions();
+          },
+          [this, count = std::ssize(republished_files_)] {
+            republished_files_.erase(republished_files_.begin(), republished_files_.begin() + count);
+            removal_job_.schedule_attempt(kFileCheckInterval);
+          }};
+}
+
+void CatalogIndexer::finish_republication(TransferStatus file) {
+  republished_files_.push_back(std::move(file));
+  removal_job_.schedule_attempt();
 }
 
 JobAttempt CatalogIndexer::prepare_file_check() {

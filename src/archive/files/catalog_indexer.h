@@ -28,6 +28,8 @@ class CatalogIndexer {
   void add_batches(const std::string& node_name, const LogPosition& end, std::vector<CommitRecord> commits);
   void index_up_to(const std::string& node_name, const LogPosition& end);
   void request_read(const std::string& node_name);  // Of the log to its end.
+  // This process has published a missing file again, which a user may have deleted meanwhile.
+  void finish_republication(TransferStatus file);
 
  private:
   struct Batches {
@@ -62,6 +64,7 @@ class CatalogIndexer {
   LogTasks tasks_;
   std::map<std::string, LogPosition> requested_ends_;  // By node name. No task is needed up to them.
   MonotonicTime next_scan_time_;  // A scan also reads the logs that the publisher has not loaded.
+  std::vector<TransferStatus> republished_files_;
   // Missing files are checked a page at a time.
   CatalogQuery missing_query_{.states = {TransferState::kFailed}};
   std::set<std::string> missing_paths_;

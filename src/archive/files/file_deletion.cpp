@@ -79,22 +79,31 @@ void PublishedFiles::fence_deletions() const {
 }
 
 // A path that another undeleted push has keeps its object, unless that is proven to be only the deleted file.
-bool PublishedFiles::is_path_needed(const StoredFileState& state,
-                                    const std::set<TransferId>& deleted_ids) const {
-  return std::ranges::any_of(list_other_pushes_at_path(state.push), [&](const TransferStatus& other) {
-    return !deleted_ids.contains(other.id) && (state.condition != FileCondition::kPresent ||
-                                               other.content->sha256 == state.push.content->sha256);
-  });
+std::set<std::string> PublishedFiles::list_needed_keys(std::span<const TransferStatus> pushes) const {
+  read_push_logs(pushes);
+  read_deletion_log();
+  std::set<TransferId> ids;
+  for (const TransferStatus& push : pushes) ids.insert(push.id);
+  std::set<std::string> keys;
+  for (const TransferStatus& push : pushes) {
+    for (const TransferStatus& other : list_other_pushes_at_path(push)) {
+      if (!ids.contains(other.id) &&
+          (other.content->sha256 == push.content->sha256 ||
+           read_file_states({&push, 1}).front().condition != FileCondition::kPresent))
+        keys.insert(format_file_key(push));
+    }
+  }
+  return keys;
 }
 
 DeletionRecord PublishedFiles::create_deletion_record(std::span<const TransferStatus> pushes,
                                                       DeletionKind kind) const {
   DeletionRecord record{.is_vanished = kind == DeletionKind::kVanished};
-  for (const TransferStatus& push : pushes) record.ids.push_back(push.id);
-  const std::set<TransferId> ids(record.ids.begin(), record.ids.end());
-  for (const StoredFileState& state : read_file_states(pushes)) {
-    if (!record.is_vanished && !state.push.is_missing && !is_path_needed(state, ids))
-      record.keys.push_back(format_file_key(state.push));
+  const std::set<std::string> needed_keys = list_needed_keys(pushes);
+  for (const TransferStatus& push : pushes) {
+    record.ids.push_back(push.id);
+    if (!record.is_vanished && !push.is_missing && !needed_keys.contains(format_file_key(push)))
+      record.keys.push_back(format_file_key(push));
   }
   return record;
 }
@@ -111,6 +120,13 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files, Deletio
     if (file.is_missing && list_other_pushes_at_path(file).empty() && confirm_returned_file(*store_, file))
       store_->remove_object(format_file_key(file));
   }
+}
+
+// delete_files() appends its record and then looks for the object. This exposes it and then reads the
+// records.
+void PublishedFiles::finish_republication(const TransferStatus& file) const {
+  if (list_needed_keys({&file, 1}).empty() && catalog_.read_status(file.id).value_or(file).is_deleted)
+    remove_objects(*store_, {format_file_key(file)});
 }
 
 void PublishedFiles::delete_inbox_files(std::span<const TransferStatus> files, DeletionKind kind) const {
@@ -199,9 +215,7 @@ DeletionRecord PublishedFiles::omit_needed_paths(DeletionRecord record) const {
   for (const TransferId& id : record.ids) {
     if (const auto push = catalog_.read_status(id); push && !push->path.empty()) pushes.push_back(*push);
   }
-  for (const StoredFileState& state : read_file_states(pushes)) {
-    if (is_path_needed(state, /*deleted_ids=*/{})) std::erase(record.keys, format_file_key(state.push));
-  }
+  for (const std::string& key : list_needed_keys(pushes)) std::erase(record.keys, key);
   return record;
 }
 

@@ -10,22 +10,33 @@
 namespace obt {
 namespace {
 
+constexpr std::size_t kMaximumHashResultCount = 100'000;
+
+StoredFileState describe_failed_read(const TransferStatus& file, const Error& error) {
+  using enum FileCondition;
+  if (error.get_code() == ErrorCode::kNotFound) return {file, kAbsent, "the store lacks that file"};
+  return {file, error.get_code() == ErrorCode::kUnavailable ? kUnavailable : kUnreadable, error.what()};
+}
+
+// An intact object is durable on return.
+bool hash_and_sync_object(ObjectStore& store, const ObjectDescriptor& descriptor) {
+  if (store.is_remote()) return has_object(store, descriptor);
+  // With nothing staged, this hashes the object and syncs it.
+  return store.expose_object({descriptor, store.create_staging_name()}, StagingOrigin::kUnknown);
+}
+
 // It reads one byte, and so shows cheaply that a copy is still under way or was interrupted.
 StoredFileState probe_object_length(ObjectStore& store, const TransferStatus& file) {
-  using enum FileCondition;
-  StoredFileState absence{file, kAbsent, "the store lacks that file"};
   const std::uint64_t size_bytes = file.content->size_bytes;
   try {
     std::array<std::uint8_t, 1> byte{};
     if (size_bytes > 0) store.open_range_reader(describe_object(file))(size_bytes - 1, byte);
-    if (size_bytes == 0 && !store.find_absent_objects({format_file_key(file)}).empty()) return absence;
-    return {file, kPresent};
+    if (size_bytes == 0) store.read_fingerprint(describe_object(file));
+    return {file, FileCondition::kPresent};
   } catch (const Error& error) {
-    const ErrorCode code = error.get_code();
-    if (code == ErrorCode::kNotFound) return absence;
-    if (code == ErrorCode::kMalformedData || code == ErrorCode::kInvalidArgument)
-      return {file, kDamaged, fmt::format("it has fewer than {} bytes", size_bytes)};
-    return {file, code == ErrorCode::kUnavailable ? kUnavailable : kUnreadable, error.what()};
+    if (error.get_code() == ErrorCode::kMalformedData || error.get_code() == ErrorCode::kInvalidArgument)
+      return {file, FileCondition::kDamaged, fmt::format("it has fewer than {} bytes", size_bytes)};
+    return describe_failed_read(file, error);
   }
 }
 
@@ -46,13 +57,6 @@ bool is_path_shared(const Catalog& catalog, const TransferStatus& file) {
   return std::ranges::any_of(page.statuses, [&](const TransferStatus& other) {
     return other.id != file.id && matches_node_spelling(other, file.node_name);
   });
-}
-
-StoredFileState inspect_object(ObjectStore& store, const TransferStatus& file, bool is_shared) {
-  StoredFileState state = probe_object_length(store, file);
-  if (state.condition == FileCondition::kPresent && is_shared && !confirm_returned_file(store, file))
-    return {file, FileCondition::kDamaged, "that path has the file of another push"};
-  return state;
 }
 
 // Throws kUnavailable unless the store still has the last record that this process has read of the log.
@@ -78,12 +82,8 @@ ObjectDescriptor describe_object(const TransferStatus& file) {
 }
 
 bool confirm_returned_file(ObjectStore& store, const TransferStatus& file) {
-  const ObjectDescriptor descriptor = describe_object(file);
   try {
-    if (!may_be_complete(store, file)) return false;
-    if (store.is_remote()) return has_object(store, descriptor);
-    // With nothing staged, this hashes the object and syncs it.
-    return store.expose_object({descriptor, store.create_staging_name()}, StagingOrigin::kUnknown);
+    return may_be_complete(store, file) && hash_and_sync_object(store, describe_object(file));
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kUnavailable) throw;
     spdlog::warn("event=returned_file_unreadable path={} cause={}", file.path, error.what());
@@ -91,13 +91,54 @@ bool confirm_returned_file(ObjectStore& store, const TransferStatus& file) {
   }
 }
 
-std::vector<StoredFileState> PublishedFiles::read_file_states(std::span<const TransferStatus> pushes) const {
+StoredFileState ObjectInspector::inspect_object(const TransferStatus& file, HashPolicy policy) {
+  StoredFileState state = probe_object_length(store_, file);
+  if (state.condition != FileCondition::kPresent) return state;
+  try {
+    state.condition = compare_content(file, policy);
+  } catch (const Error& error) {
+    return describe_failed_read(file, error);
+  }
+  if (state.condition == FileCondition::kDamaged)
+    state.cause = fmt::format("it does not have sha256={}", format_hex(file.content->sha256));
+  return state;
+}
+
+FileCondition ObjectInspector::compare_content(const TransferStatus& file, HashPolicy policy) {
+  using enum FileCondition;
+  const ObjectDescriptor descriptor = describe_object(file);
+  const ObjectFingerprint fingerprint = store_.read_fingerprint(descriptor);
+  if (fingerprint.has_uploaded_sha256 || fingerprint.value == file.fingerprint) return kPresent;
+  std::unique_lock lock(mutex_);
+  if (const auto result = hash_results_.find(file.id);
+      result != hash_results_.end() && result->second.fingerprint == fingerprint.value)
+    return result->second.is_intact ? kPresent : kDamaged;
+  lock.unlock();
+  if (policy == HashPolicy::kNeverHash) return kUnverified;
+  const bool is_intact = hash_and_sync_object(store_, descriptor);
+  if (store_.read_fingerprint(descriptor).value != fingerprint.value)
+    throw Error(ErrorCode::kIo, "it was written during its verification");
+  lock.lock();
+  if (hash_results_.size() >= kMaximumHashResultCount) hash_results_.erase(hash_results_.begin());
+  hash_results_[file.id] = {fingerprint.value, is_intact};
+  return is_intact ? kPresent : kDamaged;
+}
+
+void PublishedFiles::read_push_logs(std::span<const TransferStatus> pushes) const {
   std::set<std::string> node_names;
   for (const TransferStatus& push : pushes) node_names.insert(push.node_name);
   for (const std::string& name : node_names)
     read_log_to_end(*store_, format_log_key(Direction::kPush, name),
                     [&] { index_new_records(catalog_, *store_, name); });
+}
 
+void PublishedFiles::read_deletion_log() const {
+  read_log_to_end(*store_, kDeletionLogKey, [this] { apply_new_deletions(); });
+}
+
+std::vector<StoredFileState> PublishedFiles::read_file_states(std::span<const TransferStatus> pushes,
+                                                              HashPolicy policy) const {
+  read_push_logs(pushes);
   std::vector<StoredFileState> states;
   states.reserve(pushes.size());
   std::vector<BlockingJob> jobs;
@@ -107,15 +148,13 @@ std::vector<StoredFileState> PublishedFiles::read_file_states(std::span<const Tr
       state.condition = FileCondition::kLost;
     } else if ((push.state == TransferState::kVisible || push.state == TransferState::kRecovered) &&
                !is_supply_stream(push.stream)) {
-      jobs.emplace_back([&, is_shared = is_path_shared(catalog_, push)] {
-        state = inspect_object(*store_, push, is_shared);
-      });
+      jobs.emplace_back([&] { state = inspector_->inspect_object(push, policy); });
     }
   }
   store_->run_jobs(jobs);
 
   // A deletion is recorded before its removal, so this order never takes a deleted file for an absent one.
-  read_log_to_end(*store_, kDeletionLogKey, [this] { apply_new_deletions(); });
+  read_deletion_log();
   for (StoredFileState& state : states) {
     if (catalog_.read_status(state.push.id).value_or(state.push).is_deleted)
       state.condition = FileCondition::kDeleted;

@@ -31,8 +31,9 @@ class PublishedFiles {
 
   // Archive only. A decided push is released, published again or removed only after this has read the store
   // for that action. It verifies this process's receipts, brings the catalog up to the ends of the pushes'
-  // logs and of the deletion log, and checks the length of each object. It writes nothing to the store.
-  std::vector<StoredFileState> read_file_states(std::span<const TransferStatus> pushes) const;
+  // logs and of the deletion log, and inspects each object. It writes nothing to the store.
+  std::vector<StoredFileState> read_file_states(std::span<const TransferStatus> pushes,
+                                                HashPolicy policy = HashPolicy::kHashChangedObject) const;
 
   void mark_absent_files(std::span<TransferStatus> files) const;  // Sets is_deleted.
   // Also of those that are too short, or whose path has the file of another push.
@@ -78,12 +79,18 @@ class PublishedFiles {
   void fence_deletions() const;
   // Archive only. Applies every gateway's deletions to the catalog, and finishes the interrupted ones.
   void finish_deletions() const;
-  LogPosition apply_new_deletions() const;  // Only the former. Returns the end of the log.
+  // Archive only. Removes the object that this process has just published again, if the push was deleted
+  // meanwhile.
+  void finish_republication(const TransferStatus& file) const;
+  LogPosition apply_new_deletions() const;  // Returns the end of the deletion log.
 
  private:
   // Another file of the stream of `newest_file` that may have been accepted after it.
   std::optional<TransferStatus> find_unordered_file(const TransferStatus& newest_file) const;
-  bool is_path_needed(const StoredFileState& state, const std::set<TransferId>& deleted_ids) const;
+  void read_push_logs(std::span<const TransferStatus> pushes) const;
+  void read_deletion_log() const;
+  // The keys of `pushes` that another undeleted push needs. It reads their logs and the deletions first.
+  std::set<std::string> list_needed_keys(std::span<const TransferStatus> pushes) const;
   DeletionRecord create_deletion_record(std::span<const TransferStatus> pushes, DeletionKind kind) const;
   // Returns the record's index. It updates `record` if other deletions precede it.
   std::uint64_t append_deletion_record(std::span<const TransferStatus> pushes, DeletionKind kind,
@@ -96,6 +103,7 @@ class PublishedFiles {
 
   Catalog& catalog_;
   std::shared_ptr<ObjectStore> store_;
+  std::shared_ptr<ObjectInspector> inspector_ = std::make_shared<ObjectInspector>(*store_);
   std::shared_ptr<const RecordLog> deletions_ = std::make_shared<RecordLog>(*store_, kDeletionLogKey);
 };
 

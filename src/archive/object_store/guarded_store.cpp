@@ -146,21 +146,33 @@ void GuardedStore::remove_record(const std::string& key) {
   run_operation([&] { store_->remove_record(key); }, StoreAccess::kWrite);
 }
 
-std::vector<std::string> GuardedStore::list_children(const std::string& key) {
+std::vector<std::string> GuardedStore::run_listing(
+    const std::function<std::vector<std::string>()>& list_names) {
   return run_read([&] {
-    std::vector<std::string> names = store_->list_children(key);
+    std::vector<std::string> names = list_names();
     if (names.empty()) confirm_absence();
     return names;
   });
 }
 
+std::vector<std::string> GuardedStore::list_children(const std::string& key) {
+  return run_listing([&] { return store_->list_children(key); });
+}
+
 std::vector<std::string> GuardedStore::list_prefixed_children(const std::string& key,
                                                               const std::string& name_prefix) {
-  return run_read([&] {
-    std::vector<std::string> names = store_->list_prefixed_children(key, name_prefix);
-    if (names.empty()) confirm_absence();
-    return names;
-  });
+  return run_listing([&] { return store_->list_prefixed_children(key, name_prefix); });
+}
+
+std::vector<std::string> GuardedStore::list_later_children(const std::string& key,
+                                                           const std::string& start_name) {
+  return run_listing([&] { return store_->list_later_children(key, start_name); });
+}
+
+// A directory is listed level by level, so that each empty result is confirmed.
+std::vector<std::string> GuardedStore::list_descendants(const std::string& key, int depth) {
+  if (!is_remote() || depth <= 1) return ObjectStore::list_descendants(key, depth);
+  return run_listing([&] { return store_->list_descendants(key, depth); });
 }
 
 std::unique_ptr<ObjectWriter> GuardedStore::begin_object(const std::string& staging_name,
@@ -216,6 +228,10 @@ void GuardedStore::read_object_range(const ObjectDescriptor& descriptor, Range r
 
 void GuardedStore::read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) {
   run_read([&] { store_->read_range(key, offset, bytes); });
+}
+
+ObjectFingerprint GuardedStore::read_fingerprint(const ObjectDescriptor& descriptor) {
+  return run_read([&] { return store_->read_fingerprint(descriptor); });
 }
 
 void GuardedStore::remove_object(const std::string& key) {

@@ -34,6 +34,9 @@ class GuardedStore : public ObjectStore {
   std::vector<std::string> list_children(const std::string& key) override;
   std::vector<std::string> list_prefixed_children(const std::string& key,
                                                   const std::string& name_prefix) override;
+  std::vector<std::string> list_later_children(const std::string& key,
+                                               const std::string& start_name) override;
+  std::vector<std::string> list_descendants(const std::string& key, int depth) override;
   std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
                                              const ObjectDescriptor& descriptor) override;
   void check_key_is_usable(const ObjectDescriptor& descriptor) override;
@@ -45,6 +48,7 @@ class GuardedStore : public ObjectStore {
   void read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) override;
   void read_object_range(const ObjectDescriptor& descriptor, Range range, const ByteSink& sink) override;
   void read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) override;
+  ObjectFingerprint read_fingerprint(const ObjectDescriptor& descriptor) override;
   void remove_object(const std::string& key) override;
   void check_body_verification(const std::string& key) override { store_->check_body_verification(key); }
   void unshare_object(const std::string& key) override;
@@ -60,6 +64,7 @@ class GuardedStore : public ObjectStore {
   void check_identity();
   template <typename Operation>
   auto run_read(const Operation& operation);
+  std::vector<std::string> run_listing(const std::function<std::vector<std::string>()>& list_names);
   void confirm_absence();  // Throws kUnavailable unless the store is still there.
   void check_staging_is_allowed(const ObjectDescriptor& descriptor);
   void run_reserved_write(const BlockingJob& write);

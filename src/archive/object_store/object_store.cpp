@@ -1,7 +1,10 @@
 #include "archive/object_store/object_store.h"
 
+#include <numeric>
+
 #include "format/content/payload/part_index.h"
 #include "format/manifest/base_file.h"
+#include "format/manifest/hash_chain.h"
 
 namespace obt {
 
@@ -14,6 +17,21 @@ std::vector<std::string> ObjectStore::list_prefixed_children(const std::string& 
   std::vector<std::string> names = list_children(key);
   std::erase_if(names, [&](const std::string& name) { return !name.starts_with(name_prefix); });
   return names;
+}
+
+std::vector<std::string> ObjectStore::list_later_children(const std::string& key,
+                                                          const std::string& start_name) {
+  std::vector<std::string> names = list_children(key);
+  names.erase(names.begin(), std::ranges::upper_bound(names, start_name));
+  return names;
+}
+
+std::vector<std::string> ObjectStore::list_descendants(const std::string& key, int depth) {
+  if (depth == 0) return {key};
+  std::vector<std::string> keys;
+  for (const std::string& name : list_children(key))
+    std::ranges::move(list_descendants(fmt::format("{}/{}", key, name), depth - 1), std::back_inserter(keys));
+  return keys;
 }
 
 bool ObjectStore::create_records(const std::vector<std::pair<std::string, Bytes>>& records) {
@@ -50,6 +68,12 @@ RangeReader ObjectStore::open_range_reader(const ObjectDescriptor& descriptor) {
 
 std::string ObjectStore::create_staging_name() {
   return process_prefix_ + std::to_string((*staging_count_)++);
+}
+
+std::uint64_t compute_fingerprint_value(ByteView receipt) {
+  const Sha256Digest digest = compute_sha256(receipt);
+  return std::accumulate(digest.begin(), digest.begin() + sizeof(std::uint64_t), std::uint64_t{0},
+                         [](std::uint64_t value, std::uint8_t byte) { return value << 8 | byte; });
 }
 
 bool is_published_key(const std::string& key) {

@@ -32,6 +32,12 @@ struct StagedObject {
   OBT_FIELDS(descriptor, staging_name, receipt)
 };
 
+// What an object's metadata says about its bytes. See journal/file-state.md.
+struct ObjectFingerprint {
+  std::uint64_t value = 0;           // It changes when a program writes the object.
+  bool has_uploaded_sha256 = false;  // The object is an upload of ours with the descriptor's SHA-256.
+};
+
 // S3's limits on a multipart upload are 5 MiB for all parts but the last, and 10,000 parts.
 inline constexpr std::uint64_t kMinimumPartBytes = 8 * kMebibyte;
 inline constexpr std::uint64_t kMaximumPartCount = 10'000;
@@ -86,6 +92,10 @@ class ObjectStore {
   virtual std::vector<std::string> list_children(const std::string& key) = 0;  // Sorted last components.
   virtual std::vector<std::string> list_prefixed_children(const std::string& key,
                                                           const std::string& name_prefix);
+  // The children whose names sort after start_name.
+  virtual std::vector<std::string> list_later_children(const std::string& key, const std::string& start_name);
+  // The keys that are `depth` levels below `key`.
+  virtual std::vector<std::string> list_descendants(const std::string& key, int depth);
   // Calls create_record() for each key and value in order, and returns the last result.
   virtual bool create_records(const std::vector<std::pair<std::string, Bytes>>& records);
 
@@ -109,6 +119,7 @@ class ObjectStore {
   virtual void read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) = 0;
   // Does not block. For many calls of read_range(). It reads a directory as its tar archive.
   virtual RangeReader open_range_reader(const ObjectDescriptor& descriptor);
+  virtual ObjectFingerprint read_fingerprint(const ObjectDescriptor& descriptor) = 0;  // Throws kNotFound.
   virtual void remove_object(const std::string& key) = 0;     // Atomic and durable. The key may be missing.
   virtual void unshare_object(const std::string& /*key*/) {}  // Replaces its hard links with copies.
   // Those of `keys` that have no object.
@@ -140,6 +151,9 @@ class ObjectStore {
 
 inline constexpr const char* kRecoveredKey = "recovered";
 inline constexpr const char* kStagingKey = "staging";  // Its children are the staging names in use.
+
+// In a directory store, an exposed object has the fingerprint of its StagedObject::receipt.
+std::uint64_t compute_fingerprint_value(ByteView receipt);
 
 bool is_published_key(const std::string& key);  // Whether it is of a visible or a recovered file.
 // The key of a retained base. `prefix` is as below, and `label` is from format_base_label().

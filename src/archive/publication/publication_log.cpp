@@ -61,7 +61,8 @@ std::optional<PublicationOutcome> to_outcome(const Decision& decision, const std
                              .time = decision.time,
                              .node_name = node_name,
                              .is_order_unproven = decision.is_order_unproven,
-                             .is_missing = decision.is_missing};
+                             .is_missing = decision.is_missing,
+                             .fingerprint = decision.fingerprint};
   if (decision.kind != DecisionKind::kAbandon)
     outcome.path = store.format_location(format_decided_key(node_name, decision.manifest, decision.sequence));
   return outcome;
@@ -72,7 +73,8 @@ Decision to_decision(const PublicationOutcome& outcome) {
   OBT_CHECK(state != kStatesByDecisionKind.end());
   return {outcome.manifest,          static_cast<DecisionKind>(state - kStatesByDecisionKind.begin()),
           outcome.sequence,          outcome.time,
-          outcome.is_order_unproven, outcome.is_missing};
+          outcome.is_order_unproven, outcome.is_missing,
+          outcome.fingerprint};
 }
 
 void advance_cursor(StreamCursor& cursor, const ChainOrder& chains, const Decision& decision) {

@@ -35,13 +35,14 @@ struct Decision {
   WallTime time;
   bool is_order_unproven = false;
   bool is_missing = false;
+  std::uint64_t fingerprint = 0;  // Of the staged object's receipt. 0 without one, and up to release 0.4.0.
 
   bool is_early_abandonment() const { return kind == DecisionKind::kAbandon && sequence == 0; }
   bool ends_transfer() const {
     return kind != DecisionKind::kSkip && kind != DecisionKind::kReserve && !is_early_abandonment();
   }
 
-  OBT_FIELDS(manifest, kind, sequence, time, is_order_unproven, is_missing)
+  OBT_FIELDS(manifest, kind, sequence, time, is_order_unproven, is_missing, fingerprint)
   OBT_VERSION_1_FIELDS(manifest, kind, sequence, time)
 };
 

@@ -30,6 +30,7 @@ struct PublicationOutcome {
   bool is_order_unproven = false;
   bool is_missing = false;     // The store has lost its object: see NodePublisher::restate_outcomes().
   bool is_own_commit = false;  // This process has just exposed the object, if there is one, and committed it.
+  std::uint64_t fingerprint = 0;  // As in Decision.
 };
 
 // Which silent ground nodes a survey waits for.

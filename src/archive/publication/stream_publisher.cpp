@@ -391,9 +391,12 @@ Proposal StreamPublisher::make_proposal(const Candidate& candidate) const {
   OBT_CHECK(candidate.sequence == 0 || candidate.sequence == transfer.missing_sequence ||
             (candidate.sequence > cursor_.last_sequence - (has_object ? 0 : cursor_.reserved_count) &&
              !transfer.is_superseded));
-  return {{transfer.manifest, candidate.kind, candidate.sequence, context_.environment.loop.get_wall_time(),
-           has_object && candidate.is_order_unproven},
-          has_object ? transfer.object : std::nullopt};
+  Proposal proposal{{transfer.manifest, candidate.kind, candidate.sequence,
+                     context_.environment.loop.get_wall_time(), has_object && candidate.is_order_unproven},
+                    has_object ? transfer.object : std::nullopt};
+  if (has_object && transfer.manifest.direction == Direction::kPush)
+    proposal.decision.fingerprint = compute_fingerprint_value(transfer.object->receipt);
+  return proposal;
 }
 
 std::optional<PublicationOutcome> StreamPublisher::apply_decision(const Decision& decision) {

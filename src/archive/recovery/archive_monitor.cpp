@@ -95,9 +95,10 @@ void ArchiveMonitor::start_probe() {
         is_probing_ = false;
         timeout_timer_.cancel();
         probe_timer_.arm_after(acceptances_.empty() ? kProbeInterval : 0s);
-        finish_probe(std::move(*probe), error);
+        finish_probe(*probe, error);
         if (!error && !is_store_identified_)
           error = Error(ErrorCode::kInvalidArgument, "{}. {}", obstacle_->message, obstacle_->remedy);
+        if (probe->has_begun_epoch) error.reset();  // The obstacle reports the failure of a later step.
         for (const EventLoop::Completion& completion : acceptances) completion(error);
         probe_observers.notify_observers();
       });
@@ -125,6 +126,7 @@ void ArchiveMonitor::run_probe(Probe& probe) {
   }
   if (probe.closed_logs) {
     write_using_reserve(store, [&] { begin_epoch(store, *probe.closed_logs, probe.failed_receipts); });
+    probe.has_begun_epoch = true;
     checked_failure_count_.reset();  // A restored store has no reserve.
     verify_receipts(probe);
   }

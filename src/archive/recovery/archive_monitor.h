@@ -62,6 +62,7 @@ class ArchiveMonitor {
     std::shared_ptr<const Epoch> epoch;
     std::vector<Receipt> failed_receipts;
     bool has_compared_receipts = false;
+    bool has_begun_epoch = false;
 
     bool has_expected_id() const {
       return std::ranges::find_first_of(store_ids, expected_ids) != store_ids.end();

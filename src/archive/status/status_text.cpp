@@ -29,6 +29,7 @@ TransferStatus describe_outcome(const PublicationOutcome& outcome) {
   status.sequence = outcome.state == TransferState::kVisible ? outcome.sequence : 0;
   status.path = outcome.path;
   status.is_order_unproven = outcome.is_order_unproven;
+  status.fingerprint = outcome.fingerprint;
   set_final_time(status, outcome.time);
   return copy_with_missing_flag(std::move(status), outcome.is_missing);
 }

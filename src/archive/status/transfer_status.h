@@ -47,13 +47,14 @@ struct TransferStatus {
   bool is_superseded = false;
   std::string requested_name;  // Of a restore, whose `name` becomes the key of its file. Empty before 0.4.0.
   bool awaits_ticket = false;  // On a gateway: a pull from orbit that ground requests may not yet follow.
+  std::uint64_t fingerprint = 0;  // On a gateway: as in Decision.
 
   bool operator==(const TransferStatus&) const = default;
   OBT_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority, deadline, state,
              reason, custody_bytes, single_copy_bytes, custodians, blocking_predecessor, eta, deadline_status,
              remote_update_time, final_time, sequence, path, node_name, is_missing, is_deleted, position,
              is_order_unproven, prefix_bytes, submitted_by, abandoned_by, is_superseded, requested_name,
-             awaits_ticket)
+             awaits_ticket, fingerprint)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority,
                        deadline, state, reason, custody_bytes, single_copy_bytes, custodians,
                        blocking_predecessor, eta, deadline_status, remote_update_time, final_time, sequence,

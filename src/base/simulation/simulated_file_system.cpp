@@ -148,7 +148,8 @@ std::unique_ptr<File> SimulatedFileSystem::open_file(const Path& path, OpenMode 
   if (!exists && (is_exclusive || mode == OpenMode::kCreateIfMissing)) {
     count_operation(path);
     apply_directory_change(
-        {make_entry_change(path, std::make_shared<Inode>(Inode{.is_executable = is_executable}))});
+        {make_entry_change(path, std::make_shared<Inode>(Inode{.is_executable = is_executable,
+                                                               .first_stamp = operation_count_ << 32}))});
   }
   SharedInode inode = get_inode(path);
   if (inode->is_directory) throw Error(ErrorCode::kIo, "{}: Is a directory", path.string());
@@ -161,7 +162,7 @@ std::optional<FileStatus> SimulatedFileSystem::get_status(const Path& path) {
   if (!inode) return std::nullopt;
   const SparseBytes& bytes = inode->data.get_current();
   return FileStatus{inode->is_directory,  bytes.get_size(),
-                    inode->link_count,    bytes.get_modification_count(),
+                    inode->link_count,    inode->first_stamp + bytes.get_modification_count(),
                     /*is_special=*/false, inode->is_executable};
 }
 

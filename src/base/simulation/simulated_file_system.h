@@ -71,7 +71,8 @@ class SimulatedFileSystem final : public FileSystem {
     bool is_directory = false;
     bool is_executable = false;
     std::uint64_t link_count = 0;
-    std::uint64_t copy_count = 0;  // How many copies separate it from the original.
+    std::uint64_t copy_count = 0;   // How many copies separate it from the original.
+    std::uint64_t first_stamp = 0;  // As with real times, a later file has other modification stamps.
     SimulatedFileData data;
     IntervalSet unreadable_ranges;
     Entries entries;

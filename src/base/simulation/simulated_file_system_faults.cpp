@@ -128,6 +128,7 @@ SimulatedFileSystem::SharedInode SimulatedFileSystem::copy_tree(const Inode& ino
   copy = std::make_shared<Inode>();
   copy->is_executable = inode.is_executable;
   copy->is_directory = inode.is_directory;
+  copy->first_stamp = inode.first_stamp;
   copy->copy_count = inode.copy_count + 1;
   copy->unreadable_ranges = inode.unreadable_ranges;
   copy->data =

@@ -24,6 +24,12 @@ std::vector<std::string> list_key_forms(const Submission& submission,
   std::vector<std::string> keys = list_legacy_pull_keys(submission.idempotency_key, destination->id,
                                                         destination->names, get_data_set_shard(submission));
   keys.insert(keys.begin(), format_ground_request_key(submission, destination->id));
+  Submission alias = submission;
+  for (std::string& key : list_command_key_aliases(submission.idempotency_key, destination->names,
+                                                   get_data_set_shard(submission))) {
+    alias.idempotency_key = std::move(key);
+    keys.push_back(format_ground_request_key(alias, destination->id));
+  }
   return keys;
 }
 

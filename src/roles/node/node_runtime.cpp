@@ -125,6 +125,7 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
                                 JournalFiles(file_system_, self_.data_directory).get_reserve_path());
     DiskReserve(file_system_, self_.data_directory / "catalog.reserve").create_from_reserve(journal_reserve);
   }
+  fill_token_reserve();
   engine_ = create_engine(
       {.cluster = cluster_,
        .self = self,
@@ -183,6 +184,18 @@ Archive& NodeRuntime::get_archive() {
 std::shared_ptr<ObjectStore> NodeRuntime::open_file_store() {
   if (archive_) return archive_->get_object_store();
   return create_directory_store({self_.data_directory, self_.name}, file_system_, random_);
+}
+
+void NodeRuntime::fill_token_reserve() {
+  if (const std::optional<FileStatus> status = file_system_.get_status(tokens_.get_path()))
+    token_reserve_.resize_file(2 * status->size_bytes, /*margin_bytes=*/0);
+}
+
+ApiToken NodeRuntime::revoke_token(const std::string& name) {
+  ApiToken token;
+  token_reserve_.run_write([&] { token = tokens_.revoke_token(name); });
+  fill_token_reserve();
+  return token;
 }
 
 std::optional<ApiToken> NodeRuntime::find_token(std::string_view secret) const {

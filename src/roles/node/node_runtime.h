@@ -10,6 +10,7 @@
 #include "base/security/api_credentials.h"
 #include "base/security/api_tokens.h"
 #include "base/security/key_files.h"
+#include "custody/store/disk_reserve.h"
 #include "migration/legacy_tokens.h"
 #include "roles/node/engine.h"
 #include "roles/node/system_link_threads.h"
@@ -46,6 +47,8 @@ class NodeRuntime {
   std::shared_ptr<ObjectStore> open_file_store();  // The archive's store, or the one that holds the inbox.
   IngestMeter& get_ingest_meter() { return ingest_meter_; }
   TokenStore& get_token_store() { return tokens_; }
+  void fill_token_reserve();                       // It keeps the space that a revocation needs.
+  ApiToken revoke_token(const std::string& name);  // Also on a full disk.
   std::optional<ApiToken> find_token(std::string_view secret) const;
   std::shared_ptr<SSL_CTX> get_tls_context() const;
 
@@ -96,6 +99,7 @@ class NodeRuntime {
   ClusterConfig cluster_;
   ApiCredentials credentials_;
   TokenStore tokens_{file_system_, self_.data_directory / "api_tokens", is_legacy_token_file_valid};
+  DiskReserve token_reserve_{file_system_, self_.data_directory / "api_tokens.reserve"};
   IngestMeter ingest_meter_;
   NodeKeyRing keys_;
   SystemRandom random_;

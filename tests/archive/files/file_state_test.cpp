@@ -12,7 +12,16 @@
 namespace obt {
 namespace {
 
-enum class StoreFault { kNone, kRemoved, kTruncated, kDeleted, kPathReused, kPathReusedAndAccepted, kOutage };
+enum class StoreFault {
+  kNone,
+  kRemoved,
+  kTruncated,
+  kOverwritten,
+  kDeleted,
+  kPathReused,
+  kPathReusedAndAccepted,
+  kOutage
+};
 
 // Returns false if the gateway refuses to use its store.
 bool try_operation(const std::function<void()>& operation) {
@@ -34,18 +43,19 @@ struct FileStateTest : testing::TestWithParam<StoreFault> {
   }
 
   TransferStatus publish_file(std::uint64_t number, std::uint64_t sequence, std::string_view content) const {
-    const Decision decision{.manifest = {.id = {number, number},
-                                         .orbital_node = 1,
-                                         .stream = "s",
-                                         .name = "model.pt",
-                                         .content = Content{.size_bytes = content.size(),
-                                                            .sha256 = compute_sha256(as_bytes(content))}},
-                            .sequence = sequence};
-    TransferStatus file = describe_outcome(*to_outcome(decision, "sat", *directory));
-    directory->replace_record(format_file_key(file), as_bytes(content));
+    Decision decision{.manifest = {.id = {number, number},
+                                   .orbital_node = 1,
+                                   .stream = "s",
+                                   .name = "model.pt",
+                                   .content = Content{.size_bytes = content.size(),
+                                                      .sha256 = compute_sha256(as_bytes(content))}},
+                      .sequence = sequence};
+    const std::string key = format_decided_key("sat", decision.manifest, sequence);
+    directory->replace_record(key, as_bytes(content));
+    decision.fingerprint = directory->read_fingerprint({key}).value;
     directory->replace_record(RecordLog(*directory, "records/sat").format_key(sequence - 1),
                               encode_record(CommitRecord{.decisions = {decision}}));
-    return file;
+    return describe_outcome(*to_outcome(decision, "sat", *directory));
   }
 
   void inject_fault() const {
@@ -54,6 +64,7 @@ struct FileStateTest : testing::TestWithParam<StoreFault> {
     const std::string key = format_file_key(newer);
     if (fault == kRemoved || fault == kDeleted) directory->remove_object(key);
     if (fault == kTruncated) directory->replace_record(key, as_bytes("s"));
+    if (fault == kOverwritten) directory->replace_record(key, as_bytes("step ?"));
     if (fault == kDeleted)
       RecordLog(*directory, kDeletionLogKey).append_record({}, DeletionRecord{{newer.id}, {key}, true});
     if (fault == kPathReused || fault == kPathReusedAndAccepted) publish_file(3, 2, "step 3");
@@ -85,6 +96,7 @@ TEST_P(FileStateTest, OnlyAPresentOrDeletedFileAllowsARelease) {
       {kNone, FileCondition::kPresent},
       {kRemoved, FileCondition::kAbsent},
       {kTruncated, FileCondition::kDamaged},
+      {kOverwritten, FileCondition::kDamaged},
       {kDeleted, FileCondition::kDeleted},
       {kPathReused, std::nullopt},
       {kPathReusedAndAccepted, FileCondition::kDamaged},
@@ -126,10 +138,25 @@ TEST_P(FileStateTest, PruneRemovesNoFileWithoutAnIntactSuccessor) {
   EXPECT_EQ(read_object(newer), newer_content);
 }
 
+TEST_F(FileStateTest, OnlyAChangedObjectIsHashedAndOnlyOnce) {
+  using enum FileCondition;
+  const auto read_condition = [&](HashPolicy policy) {
+    return files.read_file_states({&newer, 1}, policy).at(0).condition;
+  };
+  EXPECT_EQ(read_condition(HashPolicy::kNeverHash), kPresent);
+  for (const auto& [content, expected] : {std::pair("step ?", kDamaged), std::pair("step 2", kPresent)}) {
+    directory->replace_record(format_file_key(newer), as_bytes(content));
+    EXPECT_EQ(read_condition(HashPolicy::kNeverHash), kUnverified);
+    EXPECT_EQ(read_condition(HashPolicy::kHashChangedObject), expected);
+    EXPECT_EQ(read_condition(HashPolicy::kNeverHash), expected);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Faults, FileStateTest,
                          testing::Values(StoreFault::kNone, StoreFault::kRemoved, StoreFault::kTruncated,
-                                         StoreFault::kDeleted, StoreFault::kPathReused,
-                                         StoreFault::kPathReusedAndAccepted, StoreFault::kOutage));
+                                         StoreFault::kOverwritten, StoreFault::kDeleted,
+                                         StoreFault::kPathReused, StoreFault::kPathReusedAndAccepted,
+                                         StoreFault::kOutage));
 
 }  // namespace
 }  // namespace obt

@@ -73,6 +73,9 @@ class UnreliableStore final : public ObjectStore {
   void read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) override;
   void read_object_range(const ObjectDescriptor& descriptor, Range range, const ByteSink& sink) override;
   void read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) override;
+  ObjectFingerprint read_fingerprint(const ObjectDescriptor& descriptor) override {
+    return store_->read_fingerprint(descriptor);
+  }
   void remove_object(const std::string& key) override;
   std::set<std::string> find_absent_objects(const std::set<std::string>& keys) override;
   std::string format_location(const std::string& key) const override { return store_->format_location(key); }

@@ -161,6 +161,10 @@ class DirectoryStore final : public ObjectStore {
         };
   }
 
+  ObjectFingerprint read_fingerprint(const ObjectDescriptor& descriptor) override {
+    return {compute_fingerprint_value(compute_fingerprint(get_path(descriptor.key)))};
+  }
+
   void remove_object(const std::string& key) override {
     Path path = get_path(key);
     if (!file_system_.get_status(path)) {

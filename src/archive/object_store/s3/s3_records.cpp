@@ -98,12 +98,12 @@ void S3Records::remove_record(const std::string& key) {
   delete_object(key);
 }
 
-std::vector<std::string> S3Records::list_children(const std::string& key, const std::string& name_prefix) {
-  std::vector<std::string> names = list_objects(key, name_prefix);
+std::vector<std::string> S3Records::list_names(const std::string& key, const NameFilter& filter) {
+  std::vector<std::string> names = list_objects(key, filter);
   if (!may_be_recreated(key)) return names;
   finish_recreations();
   std::vector<std::string> all_names;
-  std::ranges::set_union(names, list_objects(key, name_prefix), std::back_inserter(all_names));
+  std::ranges::set_union(names, list_objects(key, filter), std::back_inserter(all_names));
   return all_names;
 }
 
@@ -147,18 +147,23 @@ void S3Records::delete_object(const std::string& key) {
   remove_noncurrent_versions(key, response);
 }
 
-std::vector<std::string> S3Records::list_objects(const std::string& key, const std::string& name_prefix) {
+std::vector<std::string> S3Records::list_objects(const std::string& key, const NameFilter& filter) {
   const std::string prefix = client_.get_prefix() + key + "/";
-  S3Request request{.method = "GET",
-                    .query = {{"delimiter", "/"}, {"list-type", "2"}, {"prefix", prefix + name_prefix}}};
+  S3Request request{.method = "GET", .query = {{"list-type", "2"}, {"prefix", prefix + filter.name_prefix}}};
+  if (filter.depth == 1) request.query["delimiter"] = "/";
+  if (!filter.start_name.empty()) request.query["start-after"] = prefix + filter.start_name;
   std::vector<std::string> names;
   for (bool is_truncated = true; is_truncated;) {
     const pugi::xml_document document = parse_result(client_.send_request(request), "ListBucketResult");
     const pugi::xml_node page = document.document_element();
     for (const pugi::xpath_node& match : page.select_nodes("Contents/Key | CommonPrefixes/Prefix")) {
       const std::string_view child = match.node().child_value();
-      if (child.size() <= prefix.size()) continue;  // A console's marker object for the prefix itself.
-      names.emplace_back(child.substr(prefix.size(), child.find('/', prefix.size()) - prefix.size()));
+      // A console's marker object for a prefix has no last component.
+      std::size_t end = prefix.size() - 1;
+      int depth = 0;
+      for (; depth < filter.depth && end + 1 < child.size(); ++depth)
+        end = std::min(child.find('/', end + 1), child.size());
+      if (depth == filter.depth) names.emplace_back(child.substr(prefix.size(), end - prefix.size()));
     }
     is_truncated = page.child("IsTruncated").text().as_bool();
     request.query["continuation-token"] = page.child_value("NextContinuationToken");
@@ -167,6 +172,7 @@ std::vector<std::string> S3Records::list_objects(const std::string& key, const s
                   client_.format_location(key));
   }
   std::ranges::sort(names);
+  names.erase(std::ranges::unique(names).begin(), names.end());
   return names;
 }
 

@@ -9,6 +9,12 @@
 
 namespace obt {
 
+struct NameFilter {
+  std::string name_prefix;
+  std::string start_name;  // Only later names match.
+  int depth = 1;           // The number of components of each name.
+};
+
 // Methods block, are thread-safe and throw Error.
 class S3Records {
  public:
@@ -19,7 +25,7 @@ class S3Records {
   void replace_record(const std::string& key, ByteView bytes);
   std::optional<Bytes> read_record(const std::string& key);
   void remove_record(const std::string& key);
-  std::vector<std::string> list_children(const std::string& key, const std::string& name_prefix);
+  std::vector<std::string> list_names(const std::string& key, const NameFilter& filter);
   // For a response that suggests a damaged object. A proxy may have truncated it, or sent a static page with
   // an ETag, so this throws kUnavailable unless a listing gives the object size_bytes, or less if
   // is_upper_bound.
@@ -30,7 +36,7 @@ class S3Records {
   S3Response put_object(const std::string& key, ByteView bytes, const std::string& expected_etag);
   std::optional<Bytes> get_object(const std::string& key);
   void delete_object(const std::string& key);
-  std::vector<std::string> list_objects(const std::string& key, const std::string& name_prefix = "");
+  std::vector<std::string> list_objects(const std::string& key, const NameFilter& filter = {});
   void remove_noncurrent_versions(const std::string& key, const S3Response& write_response);
   std::vector<std::string> list_obsolete_versions(const std::string& key);  // In the order of their removal.
 

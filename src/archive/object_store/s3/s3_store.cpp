@@ -76,11 +76,20 @@ class S3Store final : public ObjectStore {
   void sync_records(const std::string& /*key*/) override {}  // S3 shows an object only once it is durable.
   void remove_record(const std::string& key) override { records_.remove_record(key); }
   std::vector<std::string> list_children(const std::string& key) override {
-    return records_.list_children(key, "");
+    return records_.list_names(key, {});
   }
   std::vector<std::string> list_prefixed_children(const std::string& key,
                                                   const std::string& name_prefix) override {
-    return records_.list_children(key, name_prefix);
+    return records_.list_names(key, {.name_prefix = name_prefix});
+  }
+  std::vector<std::string> list_later_children(const std::string& key,
+                                               const std::string& start_name) override {
+    return records_.list_names(key, {.start_name = start_name});
+  }
+  std::vector<std::string> list_descendants(const std::string& key, int depth) override {
+    std::vector<std::string> keys = records_.list_names(key, {.depth = depth});
+    for (std::string& name : keys) name.insert(0, key + '/');
+    return keys;
   }
 
   void check_key_is_usable(const ObjectDescriptor& descriptor) override {
@@ -185,6 +194,14 @@ class S3Store final : public ObjectStore {
                   offset + bytes.size());
     }
     std::copy_n(as_bytes(chunk).data(), bytes.size(), bytes.data());
+  }
+
+  // An object is only replaced as a whole, and its metadata with it.
+  ObjectFingerprint read_fingerprint(const ObjectDescriptor& descriptor) override {
+    S3Response response = client_.read_metadata(descriptor.key);
+    response.check_success();
+    return {compute_fingerprint_value(as_bytes(response.headers["etag"])),
+            response.headers[kSha256Header] == format_hex(descriptor.sha256)};
   }
 
   void remove_object(const std::string& key) override { remove_record(key); }

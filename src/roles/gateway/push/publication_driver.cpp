@@ -273,6 +273,8 @@ void PublicationDriver::handle_outcome(const PublicationOutcome& outcome) {
     if (known->state != logged.state || known->sequence != logged.sequence || known->is_missing ||
         logged.is_missing)
       catalog_.amend_status(logged);
+    if (outcome.is_own_commit && known->is_missing && outcome.fingerprint != 0)
+      indexer_.finish_republication(logged);
   } else if (outcome.is_missing || outcome.state == TransferState::kRecovered) {
     indexer_.index_logs([] {});  // Only the indexer replaces a status that is in the database alone.
   }

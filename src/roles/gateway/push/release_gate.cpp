@@ -44,7 +44,9 @@ ReleaseGate::ReleaseGate(const NodeContext& context, Ledger& ledger, Catalog& ca
       files_(catalog, std::move(store)),
       handle_state_(std::move(handle_state)),
       read_job_(context.loop, context.problems, {.subject = "releases", .action = "check published files"},
-                [this] { return prepare_read(); }) {}
+                [this] { return prepare_read(); }),
+      hash_job_(context.loop, context.problems, {.subject = "changed files", .action = "hash a changed file"},
+                [this] { return prepare_hashing(); }) {}
 
 bool ReleaseGate::has_valid_outcomes() const {
   return monitor_.get_failed_receipts().empty() && monitor_.has_recovered_stored_epoch();
@@ -131,7 +133,7 @@ JobAttempt ReleaseGate::prepare_read() {
     for (const TransferStatus& push : *pushes) request_read(push.id);
     send_replies(/*includes_unread=*/true);
   };
-  return {[this, pushes, states] { *states = files_.read_file_states(*pushes); },
+  return {[this, pushes, states] { *states = files_.read_file_states(*pushes, HashPolicy::kNeverHash); },
           [this, states, repeat_read, epoch = monitor_.get_epoch()] {
             if (!has_valid_outcomes() || epoch != monitor_.get_epoch()) return repeat_read();
             for (const StoredFileState& state : *states) apply_state(state);
@@ -139,6 +141,20 @@ JobAttempt ReleaseGate::prepare_read() {
             read_job_.schedule_attempt();
           },
           [repeat_read](const Error&) { repeat_read(); }};
+}
+
+JobAttempt ReleaseGate::prepare_hashing() {
+  if (unverified_pushes_.empty()) return {};
+  const auto state = std::make_shared<StoredFileState>(StoredFileState{unverified_pushes_.begin()->second});
+  return {[this, state] {
+            *state = files_.read_file_states({&state->push, 1}).front();
+          },
+          [this, state] {
+            unverified_pushes_.erase(state->push.id);
+            // Only a read that finds the remembered result may release the push.
+            allows_release(state->condition) ? request_read(state->push.id) : apply_state(*state);
+            hash_job_.schedule_attempt();
+          }};
 }
 
 void ReleaseGate::apply_state(const StoredFileState& state) {
@@ -149,6 +165,10 @@ void ReleaseGate::apply_state(const StoredFileState& state) {
                    std::tie(state.push.state, state.push.sequence, state.push.is_missing))
     return request_read(id);
   record_condition(id, state.condition);
+  if (state.condition == FileCondition::kUnverified) {
+    unverified_pushes_.insert_or_assign(id, state.push);
+    return hash_job_.schedule_attempt();
+  }
   if (allows_release(state.condition)) {
     for (const NodeId holder : waiting_holders_[id]) statuses_.send_final_notice(holder, id);
   }

@@ -40,6 +40,7 @@ class ReleaseGate {
   bool is_decided_push(const TransferId& id) const;
   bool can_read_store() const { return has_valid_outcomes() && monitor_.has_current_store(); }
   JobAttempt prepare_read();
+  JobAttempt prepare_hashing();
   void apply_state(const StoredFileState& state);
   void update_watch(const StoredFileState& state);
   void record_condition(const TransferId& id, FileCondition condition);
@@ -62,7 +63,9 @@ class ReleaseGate {
   std::map<TransferId, std::set<NodeId>> waiting_holders_;  // They get a final notice once a read allows it.
   std::set<TransferId> watched_pushes_;
   TransferId last_reread_id_;
+  std::map<TransferId, TransferStatus> unverified_pushes_;
   RetriedJob read_job_;
+  RetriedJob hash_job_;  // A changed object must not delay the release of the others.
   Timer watch_timer_{context_.loop, [this] { reread_watched_pushes(); }};
 };
 
