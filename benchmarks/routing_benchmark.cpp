@@ -1,6 +1,7 @@
 // Measures the CPU time of routing and admission on a seven-day plan for 48 orbital nodes and 12 stations.
 #include <ctime>
 
+#include "format/plan/plan_encoding.h"
 #include "programs/lab/generator/scenario_generator.h"
 #include "programs/lab/scenario_cluster.h"
 #include "transport/routing/scheduler.h"

@@ -315,11 +315,13 @@ paths:
     get:
       summary: The plan in use.
       responses:
-        "200": {description: "`version`, and `csv` with the text of plan.csv", content: {application/json: {}}}
+        "200": {description: "`version`, `csv` with the text of plan.csv, and `crosslinks_csv`", content: {application/json: {}}}
         default: *error
     post:
       summary: Replace the fleet's plan, on an archive node.
-      parameters: [{name: allow_empty, in: query, schema: {type: boolean, default: false}, description: Accept a plan without contacts.}]
+      parameters:
+        - {name: allow_empty, in: query, schema: {type: boolean, default: false}, description: Accept a plan without contacts.}
+        - {name: crosslink_bytes, in: query, schema: {type: integer}, description: The body ends with a crosslink table of this size. Without it the fleet keeps its crosslinks.}
       requestBody: {description: "plan.csv, up to 2,000,000 lines and 256 MiB", content: {text/csv: {}}}
       responses:
         "200": {description: "`version` and `contact_count`", content: {application/json: {}}}

@@ -5,6 +5,7 @@
 #include "api/parameters.h"
 #include "base/security/key_files.h"
 #include "format/content/containers/input_stream.h"
+#include "format/plan/crosslink_plan.h"
 #include "format/plan/plan_file.h"
 
 namespace obt {
@@ -146,14 +147,24 @@ Json ApiClient::set_priority(const std::string& id, std::int32_t priority) {
 
 Json ApiClient::verify_content(const std::string& id) { return post_json(get_transfer_path(id) + "/verify"); }
 
-Json ApiClient::load_plan(const std::vector<Contact>& contacts) {
-  const std::string text = format_plan_rows(to_plan_rows(contacts, cluster_));
-  return Json::parse(perform_call(create_text_post({"/v1/plan", {{"allow_empty", "true"}}}, text)));
+Json ApiClient::load_plan(const ContactPlan& plan) {
+  std::string text = format_plan_rows(to_plan_rows(plan.get_contacts(), cluster_));
+  QueryParameters query{{"allow_empty", "true"}};
+  if (plan.get_relay_plan().is_loaded) {
+    const std::string crosslinks = format_crosslinks(plan.get_relay_plan().crosslinks, cluster_);
+    query.emplace("crosslink_bytes", std::to_string(crosslinks.size()));
+    text += crosslinks;
+  }
+  return Json::parse(perform_call(create_text_post({"/v1/plan", query}, text)));
 }
 
 ContactPlan ApiClient::get_plan() {
   const Json plan = get_json("/v1/plan");
-  return {plan["version"], parse_plan_text(plan["csv"].get<std::string>(), cluster_).get_contacts()};
+  const std::string crosslinks =
+      plan.value("crosslinks_csv", format_crosslinks({}, cluster_));  // 0.4.0 lacks it.
+  return {plan["version"],
+          parse_plan_text(plan["csv"].get<std::string>(), cluster_).get_contacts(),
+          {read_crosslink_file({"crosslinks", crosslinks}, cluster_)}};
 }
 
 // The node reads every name record before it answers, so the request has no timeout.

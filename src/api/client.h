@@ -55,8 +55,10 @@ class ApiClient {
   Json abandon_transfer(const std::string& id, const QueryParameters& query = {});
   Json set_priority(const std::string& id, std::int32_t priority);
   Json verify_content(const std::string& id);
-  Json load_plan(const std::vector<Contact>& contacts);  // Without contacts, it erases the plan.
-  ContactPlan get_plan();                                // The plan that the node uses now.
+  // Without contacts, it erases the plan. The fleet keeps its crosslinks unless those of `plan` are marked as
+  // loaded.
+  Json load_plan(const ContactPlan& plan);
+  ContactPlan get_plan();  // The plan that the node uses now.
 
   void stream_response(const std::string& path, const QueryParameters& query, const ByteSink& sink);
   Json get_json(const std::string& path, const QueryParameters& query = {});

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "api/handlers.h"
+#include "format/plan/crosslink_plan.h"
 #include "format/plan/plan_limits.h"
 #include "roles/gateway/pull/removed_node_restores.h"
 
@@ -79,8 +80,18 @@ HttpResponse load_plan(const ApiCall& call) {
   const BodyText body = read_body_text(call.request, kMaximumPlanTextBytes);
   const auto policy =
       get_boolean_parameter(call.query, "allow_empty") ? EmptyPlanPolicy::kAllow : EmptyPlanPolicy::kRefuse;
+  std::string_view text = body.text;
+  std::optional<TextSource> crosslinks;
+  if (call.query.contains("crosslink_bytes")) {
+    const auto size_bytes = parse_parameter(call.query, "crosslink_bytes", parse_integer<std::size_t>);
+    if (size_bytes > text.size())
+      throw Error(ErrorCode::kInvalidArgument, "crosslink_bytes={} exceeds the body's {} bytes", size_bytes,
+                  text.size());
+    crosslinks.emplace("crosslinks", text.substr(text.size() - size_bytes));
+    text.remove_suffix(size_bytes);
+  }
   const SharedPlan plan = std::make_shared<ContactPlan>(
-      read_loadable_plan({"plan", body.text}, call.node.read_cluster(std::identity()), policy));
+      read_loadable_plan({"plan", text}, crosslinks, call.node.read_cluster(std::identity()), policy));
   const std::uint64_t version = submit_plan(call.node, plan);
   spdlog::info("event=plan_loaded version={} contact_count={}", version, plan->get_contacts().size());
   return make_json_response({{"version", version}, {"contact_count", plan->get_contacts().size()}});
@@ -90,7 +101,10 @@ HttpResponse show_plan(const ApiCall& call) {
   const SharedPlan plan = call.get_snapshot().plan;
   const ClusterConfig cluster = call.node.read_cluster(std::identity());
   const auto rows = to_plan_rows(select_configured_contacts(plan->get_contacts(), cluster), cluster);
-  return make_json_response({{"version", plan->get_version()}, {"csv", format_plan_rows(rows)}});
+  return make_json_response(
+      {{"version", plan->get_version()},
+       {"csv", format_plan_rows(rows)},
+       {"crosslinks_csv", format_crosslinks(plan->get_relay_plan().crosslinks, cluster)}});
 }
 
 HttpResponse set_inhibited(const ApiCall& call) {

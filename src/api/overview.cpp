@@ -162,12 +162,11 @@ void find_clock_problems(Overview& overview) {
 
 void find_plan_problems(Overview& overview) {
   const WallTime now = overview.snapshot.time;
-  const std::vector<Contact>& contacts = overview.snapshot.plan->get_contacts();
-  const WallTime end_time = contacts.empty() ? now : std::ranges::max(contacts, {}, &Contact::end).end;
-  overview.plan_remaining = std::max<Duration>(end_time - now, 0s);
-  if (end_time > now && overview.plan_remaining >=
-                            std::min(kMaximumPlanWarningTime,
-                                     (end_time - contacts.front().start) / kPlanDurationPerWarningTime)) {
+  const auto [start_time, end_time] = overview.snapshot.plan->get_span();
+  overview.plan_remaining = std::max(end_time, now) - now;
+  if (end_time > now &&
+      overview.plan_remaining >=
+          std::min(kMaximumPlanWarningTime, (end_time - start_time) / kPlanDurationPerWarningTime)) {
     return;
   }
   overview.problems.add_problem(

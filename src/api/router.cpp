@@ -50,7 +50,7 @@ const Route kRoutes[] = {
     {"GET", "/v1/events", list_events, {"after", "limit", "wait"}},
     {"GET", "/v1/advice", show_advice, {"size", "within", "stream"}},
     {"GET", "/v1/plan", show_plan},
-    {"POST", "/v1/plan", load_plan, {"allow_empty"}},
+    {"POST", "/v1/plan", load_plan, {"allow_empty", "crosslink_bytes"}},
     {"POST", "/v1/decommission", decommission_node, {"node"}},
     {"GET", "/v1/drain", show_drain, {}},
     {"POST", "/v1/drain", set_draining, {"cancel"}},

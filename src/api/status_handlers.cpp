@@ -4,7 +4,7 @@
 #include "api/node_json.h"
 #include "archive/status/status_text.h"
 #include "format/manifest/base_file.h"
-#include "format/plan/pass.h"
+#include "format/plan/relayed_contacts.h"
 
 namespace obt {
 namespace {
@@ -22,8 +22,8 @@ CatalogQuery parse_transfer_query(const ApiCall& call) {
 std::optional<Pass> find_next_pass(const NodeSnapshot& snapshot, NodeId orbital_node) {
   constexpr std::size_t kSearchedPassCount = 64;
   const StationOutages& outages = snapshot.station_outages;
-  for (Pass& pass : list_upcoming_passes(*snapshot.plan, orbital_node, snapshot.time,
-                                         outages.empty() ? 1 : kSearchedPassCount)) {
+  for (Pass& pass : list_reachable_passes(*snapshot.plan, orbital_node, snapshot.time,
+                                          outages.empty() ? 1 : kSearchedPassCount)) {
     if (!outages.contains(pass.station) || pass.start >= outages.at(pass.station)) return std::move(pass);
   }
   return std::nullopt;

@@ -5,6 +5,7 @@
 
 #include "base/simulation/virtual_scheduler.h"
 #include "format/plan/import/plan_import.h"
+#include "format/plan/plan_encoding.h"
 #include "fuzz/fuzz_target.h"
 #include "programs/planning/node_demand.h"
 #include "programs/planning/orbit/orbit_file.h"

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from archive_cluster import archive_cluster, remove_path  # noqa: F401
-from lab_support import OLD_OBT, PLAN_HEADER, run_obt, wait_until
+from lab_support import OLD_OBT, PLAN_HEADER, run_obt, wait_until, write_table
 from mixed_cluster import requires_old_release
 
 pytestmark = pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
@@ -138,6 +138,55 @@ def test_restarted_station_offers_the_plan_to_a_node_without_one(cluster):
     cluster.kill_nodes("gs-01")
     cluster.start_nodes("gs-01", "sat-01")
     wait_for_version(cluster, version, "sat-01")
+
+
+def test_station_serves_the_plan_while_the_archive_is_down(cluster):
+    cluster.kill_nodes("sat-01")
+    version = load_plan(cluster, 101)
+    wait_for_version(cluster, version, "gs-01")
+    cluster.run_command("gs-01", "drain", "--cancel")  # Commits the plan.
+    cluster.kill_nodes("archive-1", "gs-01")
+    cluster.start_nodes("gs-01", "sat-01")
+    wait_for_version(cluster, version, "sat-01")
+
+
+def test_loaded_crosslinks_reach_a_node_that_has_only_relayed_passes(cluster):
+    def write_crosslinks(name, mbps):
+        now = datetime.datetime.now(datetime.UTC)
+        period = f"{now.isoformat()},{(now + datetime.timedelta(days=30)).isoformat()}"
+        write_table(cluster.directory / name, "node,peer,start,end,mbps", [f"sat-01,sat-02,{period},{mbps}"])
+        return cluster.directory / name
+
+    def get_advised_wait_s():
+        return cluster.run_json("sat-02", "advise", "--size", "1GB", "--within", "0s")["wait_s"]
+
+    cluster.configure_nodes({"sat-01": 1, "sat-02": 2, "gs-01": 11, "archive-1": 21})
+    text = cluster.cluster_file.read_text().replace('"sat-02"\n', '"sat-02"\ntransmit = "planned"\n')
+    cluster.cluster_file.write_text(f'crosslink_plan = "{write_crosslinks("initial.csv", 100)}"\n{text}')
+    plan_path = cluster.directory / "plan.csv"
+    plan_path.write_text(format_plan(400))
+    cluster.start_nodes(*cluster.nodes)
+    assert 80 < get_advised_wait_s() < 100
+    assert "plan_running_out" not in cluster.list_problem_kinds("sat-02")
+
+    options = ("--crosslinks", write_crosslinks("loaded_crosslinks.csv", 20))
+    wait_for_version(
+        cluster, cluster.run_json("archive-1", "plan", "load", plan_path, *options)["version"], "sat-02"
+    )
+    wait_until(lambda: 400 < get_advised_wait_s() < 500)
+    cluster.wipe_node("archive-1")
+    cluster.start_nodes("archive-1")
+    version = load_plan(cluster, 300)
+    cluster.kill_nodes("sat-02")
+    cluster.start_nodes("sat-02")
+    wait_for_version(cluster, version, "sat-02")
+    assert 400 < get_advised_wait_s() < 500
+
+
+def test_crosslinks_cannot_be_loaded_without_the_cluster_key(cluster):
+    path = cluster.directory / "plan.csv"
+    result = cluster.run_command("archive-1", "plan", "load", path, "--crosslinks", path, expected_status=1)
+    assert "lacks the key crosslink_plan" in result.stderr
 
 
 def test_higher_version_on_an_old_station_disk_is_reported_and_a_load_replaces_it(cluster, tmp_path):

@@ -1,7 +1,7 @@
 #include "archive/status/eta_corrector.h"
 
 #include "archive/status/reachability_monitor.h"
-#include "format/plan/pass.h"
+#include "format/plan/relayed_contacts.h"
 
 namespace obt {
 namespace {
@@ -46,7 +46,7 @@ void EtaCorrector::correct_status(TransferStatus& status, const NodeSummary* sum
     estimate_time = std::min(estimate_time, summary->update_time);
   const auto rate = status.direction == Direction::kPush ? &Contact::downlink : &Contact::uplink;
   std::vector<Pass> passes =
-      list_upcoming_passes(*context_.plan, status.orbital_node, estimate_time, kCorrectionPassCount);
+      list_reachable_passes(*context_.plan, status.orbital_node, estimate_time, kCorrectionPassCount);
   if (summary != nullptr) {
     const std::vector<NodeId>& omitted_stations = status.direction == Direction::kPush
                                                       ? summary->omitted_push_stations

@@ -71,11 +71,7 @@ void SignalSender::send_status(NodeId peer, std::uint64_t processed_work_count) 
   status.processed_work_count = processed_work_count;
   status.cannot_publish = !peers_.can_publish(context_.self);
   status.has_failed_disk = peers_.has_failed_disk(context_.self);
-  const auto& signature_ids = context_.plan_signature_ids;
-  if (status.plan_version > 0 && context_.is_station(context_.self) && context_.is_gateway(peer))
-    status.plan_signature_id = signature_ids.contains(peer) ? signature_ids.at(peer) : 0;
-  status.has_unsigned_plan =
-      status.plan_version > 0 && context_.is_orbital(context_.self) && signature_ids.empty();
+  status.uses_plan_requests = true;
   context_.policy->complete_status(peer, status);
   router_.send_message(peer, status, std::min(kPiggybackDelay, peers_.get_state_age(peer)));
 }

@@ -49,7 +49,8 @@ enum class MessageType {
   kPlanChunk,
   kRetiredShardCheck,  // A satellite of 0.4.0 sends it, and continues after 3 s without a reply.
   kWithheldPullList,
-  kMaximum = kWithheldPullList,
+  kPlanRequest,
+  kMaximum = kPlanRequest,
 };
 
 inline constexpr std::size_t kMaximumIdsPerMessage = 512;
@@ -124,6 +125,7 @@ struct PeerStatus {
   // Of the station in a ground contact: what it claims, or from the gateway what the command log has.
   std::optional<ServiceRecord> service;
 
+  bool uses_plan_requests = false;  // Every node sets it, except those of 0.4.0, which set the next two.
   // From a station with a loaded plan to a gateway: the id of that gateway's signatures that it has, or 0.
   std::optional<std::uint64_t> plan_signature_id;
   // From an orbital node: it has a loaded plan whose contacts it has not verified.
@@ -141,7 +143,7 @@ struct PeerStatus {
   OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
              replication_rate, processed_work_count, service, plan_signature_id, has_unsigned_plan,
              is_draining, lacks_pull_storage, decommissions, returned_nodes, unreachable_stations,
-             has_failed_disk, paused_pushes)
+             has_failed_disk, paused_pushes, uses_plan_requests)
 };
 
 struct StatusRequest {

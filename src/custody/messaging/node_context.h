@@ -30,7 +30,6 @@ struct NodeContext : LinkEnvironment {
   CustodyPolicy* policy = nullptr;  // Set by the role before the loop runs.
   CustodyCounters counters;
   LinkObstacles link_obstacles;
-  std::map<NodeId, std::uint64_t> plan_signature_ids;  // Of the signatures of `plan`, by gateway.
 
   MonotonicTime get_time() const { return loop.get_time(); }
   WallTime get_wall_time() const { return loop.get_wall_time(); }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/config/csv_table.h"
+#include "base/config/removed_node.h"
 #include "base/config/text_values.h"
 #include "format/plan/node_name_index.h"
 #include "format/plan/plan_file.h"
@@ -16,10 +17,15 @@ const std::vector<std::string_view> kCrosslinkColumns = {"node", "peer", "start"
 
 std::vector<Crosslink> read_crosslink_file(const TextSource& source, const ClusterConfig& cluster) {
   const NodeNameIndex names(cluster);
-  const auto parse_node = [&](std::string_view name) { return names.get_node_id(name, Role::kOrbital); };
+  return read_crosslink_table(source,
+                              [&](std::string_view name) { return names.get_node_id(name, Role::kOrbital); });
+}
+
+std::vector<Crosslink> read_crosslink_table(const TextSource& source,
+                                            const std::function<NodeId(std::string_view)>& resolve_name) {
   std::vector<Crosslink> crosslinks;
   read_csv_table(source, kCrosslinkColumns, [&](const CsvRow& row) {
-    const Crosslink crosslink{row.parse_field("node", parse_node), row.parse_field("peer", parse_node),
+    const Crosslink crosslink{row.parse_field("node", resolve_name), row.parse_field("peer", resolve_name),
                               row.parse_field("start", parse_time), row.parse_field("end", parse_time),
                               row.get_mbps("mbps")};
     if (crosslink.node == crosslink.peer)
@@ -31,21 +37,14 @@ std::vector<Crosslink> read_crosslink_file(const TextSource& source, const Clust
   return crosslinks;
 }
 
-InitialCrosslinks read_initial_crosslinks(const ClusterConfig& cluster, NodeId local_node) {
-  if (!cluster.has_crosslinks() || cluster.get_node(local_node).role != Role::kOrbital) return {};
-  try {
-    return {read_crosslink_file(cluster.crosslink_plan, cluster)};
-  } catch (const Error& error) {
-    return {.error = error.what()};
-  }
-}
-
 std::string format_crosslinks(std::span<const Crosslink> crosslinks, const ClusterConfig& cluster) {
   std::string text = fmt::format("{}\n", fmt::join(kCrosslinkColumns, ","));
   for (const Crosslink& crosslink : crosslinks) {
-    text += fmt::format("{},{},{},{},{}\n", format_csv_field(cluster.get_node(crosslink.node).name),
-                        format_csv_field(cluster.get_node(crosslink.peer).name), format_time(crosslink.start),
-                        format_time(crosslink.end), crosslink.rate.to_mbps());
+    const NodeConfig* node = cluster.find_node(crosslink.node);
+    const NodeConfig* peer = cluster.find_node(crosslink.peer);
+    if (node == nullptr || peer == nullptr || is_removed_node(*node) || is_removed_node(*peer)) continue;
+    text += fmt::format("{},{},{},{},{}\n", format_csv_field(node->name), format_csv_field(peer->name),
+                        format_time(crosslink.start), format_time(crosslink.end), crosslink.rate.to_mbps());
   }
   return text;
 }

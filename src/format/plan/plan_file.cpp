@@ -5,6 +5,7 @@
 #include "base/config/csv_table.h"
 #include "base/config/removed_node.h"
 #include "base/config/text_values.h"
+#include "format/plan/crosslink_plan.h"
 #include "format/plan/node_name_index.h"
 
 namespace obt {
@@ -29,8 +30,8 @@ PlanRow parse_plan_row(const CsvRow& fields) {
 }
 
 // If first_unknown_name is not null, a row with a name that `cluster` lacks is skipped.
-ContactPlan read_contacts(const TextSource& source, const ClusterConfig& cluster, NodeId local_node,
-                          std::string* first_unknown_name) {
+std::vector<Contact> read_contacts(const TextSource& source, const ClusterConfig& cluster, NodeId local_node,
+                                   std::string* first_unknown_name) {
   const NodeNameIndex names(cluster);
   const auto resolve_node = [&](const CsvRow& fields, std::string_view column, Role expected_role) {
     return fields.parse_field(column, [&](std::string_view name) -> NodeId {
@@ -40,11 +41,13 @@ ContactPlan read_contacts(const TextSource& source, const ClusterConfig& cluster
       return kNoNode;
     });
   };
-  const bool is_orbital = local_node != kNoNode && cluster.get_node(local_node).role == Role::kOrbital;
+  const bool needs_only_own_rows = local_node != kNoNode &&
+                                   cluster.get_node(local_node).role == Role::kOrbital &&
+                                   !cluster.has_crosslinks();
   std::vector<Contact> contacts;
   read_csv_table(source, kColumns, [&](const CsvRow& fields) {
     const NodeId node = resolve_node(fields, "node", Role::kOrbital);
-    if (is_orbital && node != local_node) return;
+    if (needs_only_own_rows && node != local_node) return;
     const NodeId station = resolve_node(fields, "station", Role::kStation);
     if (node == kNoNode || station == kNoNode) return;
     const PlanRow row = parse_plan_row(fields);
@@ -53,7 +56,7 @@ ContactPlan read_contacts(const TextSource& source, const ClusterConfig& cluster
                   "the contact is offered but not booked; `obt plan schedule` chooses among offers");
     contacts.push_back({node, station, row.start, row.end, row.downlink, row.uplink});
   });
-  return {0, std::move(contacts)};
+  return contacts;
 }
 
 }  // namespace
@@ -73,19 +76,29 @@ std::vector<PlanRow> read_plan_rows(const TextSource& source) {
 }
 
 ContactPlan read_plan_file(const TextSource& source, const ClusterConfig& cluster, NodeId local_node) {
-  return read_contacts(source, cluster, local_node, /*first_unknown_name=*/nullptr);
+  return {0, read_contacts(source, cluster, local_node, /*first_unknown_name=*/nullptr)};
 }
 
 InitialPlan read_initial_plan(const ClusterConfig& cluster, NodeId local_node) {
+  PlanFileErrors errors;
+  std::vector<Contact> contacts;
+  RelayPlan relay_plan;
   try {
     std::string name;
-    SharedPlan plan = std::make_shared<ContactPlan>(read_contacts(cluster.plan, cluster, local_node, &name));
-    return {std::move(plan), name.empty() ? ""
-                                          : fmt::format("{} names '{}', which the cluster file lacks",
-                                                        cluster.plan.string(), escape_text(name))};
+    contacts = read_contacts(cluster.plan, cluster, local_node, &name);
+    if (!name.empty())
+      errors.contacts = fmt::format("{} names '{}', which the cluster file lacks", cluster.plan.string(),
+                                    escape_text(name));
   } catch (const Error& error) {
-    return {std::make_shared<ContactPlan>(), error.what()};
+    errors.contacts = error.what();
   }
+  try {
+    if (cluster.has_crosslinks() && cluster.get_node(local_node).role != Role::kStation)
+      relay_plan.crosslinks = read_crosslink_file(cluster.crosslink_plan, cluster);
+  } catch (const Error& error) {
+    errors.crosslinks = error.what();
+  }
+  return {std::make_shared<ContactPlan>(0, std::move(contacts), std::move(relay_plan)), std::move(errors)};
 }
 
 ContactPlan parse_plan_text(std::string_view text, const ClusterConfig& cluster) {

@@ -27,17 +27,23 @@ struct PlanRow {
 Error make_interval_error(std::string_view start_text, std::string_view end_text);
 void visit_plan_rows(const TextSource& source, const std::function<void(PlanRow)>& handle_row);
 std::vector<PlanRow> read_plan_rows(const TextSource& source);
-// Returns version 0. If `local_node` is an orbital node, only its own rows are parsed and kept.
+// Returns version 0. If `local_node` is an orbital node without crosslinks, only its own rows are read.
 ContactPlan read_plan_file(const TextSource& source, const ClusterConfig& cluster,
                            NodeId local_node = kNoNode);
 
+// Why a plan lacks rows of each of the cluster's two files, or empty.
+struct PlanFileErrors {
+  std::string contacts;
+  std::string crosslinks;
+};
+
 struct InitialPlan {
   SharedPlan plan;
-  std::string error;  // Why `plan` lacks rows of the file, or empty.
+  PlanFileErrors errors;
 };
 
 // For a node's start, which an outdated file must not prevent. Skips the rows of unknown nodes. After any
-// other error the plan is empty.
+// other error, the plan has no row of that file. A station needs no crosslinks.
 InitialPlan read_initial_plan(const ClusterConfig& cluster, NodeId local_node);
 ContactPlan parse_plan_text(std::string_view text, const ClusterConfig& cluster);
 

@@ -94,14 +94,17 @@ ExitStatus run_show(const ShowArguments& arguments, const GlobalOptions& global)
 
 struct LoadArguments {
   Path path;
+  Path crosslinks_path;
   bool allow_empty = false;
 };
 
 ExitStatus run_load(ClientSession& session, const LoadArguments& arguments) {
+  std::optional<TextSource> crosslinks;
+  if (!arguments.crosslinks_path.empty()) crosslinks.emplace(arguments.crosslinks_path);
   const ContactPlan plan =
-      read_loadable_plan(arguments.path, session.cluster,
+      read_loadable_plan(arguments.path, crosslinks, session.cluster,
                          arguments.allow_empty ? EmptyPlanPolicy::kAllow : EmptyPlanPolicy::kRefuse);
-  const Json result = session.client.load_plan(plan.get_contacts());
+  const Json result = session.client.load_plan(plan);
   if (std::ranges::none_of(plan.get_contacts(),
                            [now = WallTime::clock::now()](const Contact& row) { return row.end > now; }))
     fmt::print(stderr, "warning: the loaded plan has no future contact\n");
@@ -139,6 +142,9 @@ void register_plan_file_commands(Command plan) {
   Command load = plan.add_subcommand("load", "Replace the contact plan of the running fleet");
   LoadArguments& load_arguments = set_client_action(load, run_load);
   load.add_option("file", &load_arguments.path, "The new plan.csv").set_required();
+  load.add_option("--crosslinks", &load_arguments.crosslinks_path,
+                  "Also replace the crosslinks: a CSV table with node,peer,start,end,mbps")
+      .set_value_name("FILE");
   load.add_flag("--allow-empty", &load_arguments.allow_empty,
                 "Accept a file without contacts, which erases the plan");
   load.set_footer("Call an archive node.\nExample: obt plan load next-week.csv --node archive-1");

@@ -23,15 +23,17 @@ bool transmits_only_when_planned(const NodeConfig* node) {
 
 }  // namespace
 
-PlanBroadcaster::PlanBroadcaster(NodeContext& context, LinkLayer& link, const PeerTable& peers,
-                                 PlanDistributor& plans)
-    : context_(context), link_(link), peers_(peers), plans_(plans) {
-  update_broadcasts();
+PlanBroadcaster::PlanBroadcaster(CustodyAgent& agent, std::function<void(NodeId)> request_document)
+    : context_(agent.context),
+      link_(*agent.link),
+      peers_(agent.peers),
+      request_document_(std::move(request_document)) {
+  update_timer_.arm_after(0s);
 }
 
 std::map<NodeId, BitRate> PlanBroadcaster::list_silent_nodes() const {
   std::map<NodeId, BitRate> uplinks;
-  if (context_.plan_signature_ids.empty()) return uplinks;
+  if (context_.plan->get_version() == 0) return uplinks;
   const WallTime now = context_.get_wall_time();
   const std::vector<Contact> rows =
       context_.plan->list_upcoming_pass_rows(context_.self, now, kMaximumConcurrentContactCount);
@@ -49,33 +51,35 @@ std::map<NodeId, BitRate> PlanBroadcaster::list_silent_nodes() const {
 void PlanBroadcaster::update_broadcasts() {
   const std::map<NodeId, BitRate> uplinks = list_silent_nodes();
   std::erase_if(broadcasts_, [&](const auto& item) {
-    const bool has_ended = !uplinks.contains(item.first) || item.second.revision != plans_.get_revision();
+    const bool has_ended = !uplinks.contains(item.first);
     if (has_ended) link_.set_beacon_payload(item.first, {});
     return has_ended;
   });
   for (const auto& [node, uplink] : uplinks) {
     const auto [item, is_new] = broadcasts_.try_emplace(node, *this, node);
     Broadcast& broadcast = item->second;
-    broadcast.revision = plans_.get_revision();
     broadcast.chunk_interval =
         std::max(kMinimumChunkInterval, compute_transmission_time(kUplinkBytesPerChunk, uplink).value_or(0s));
-    if (is_new)
-      plans_.create_orbital_document(node, std::bind_front(&PlanBroadcaster::start_broadcast, this, node));
+    if (is_new) request_document_(node);
   }
   if (std::ranges::any_of(context_.cluster.nodes,
                           [](auto& node) { return transmits_only_when_planned(&node); }))
     update_timer_.arm_after(kUpdateInterval);
 }
 
+void PlanBroadcaster::stop_broadcasts() {
+  for (const auto& [node, broadcast] : broadcasts_) link_.set_beacon_payload(node, {});
+  broadcasts_.clear();
+}
+
 // The random start lets short passes add up to the whole document.
-void PlanBroadcaster::start_broadcast(NodeId node, const Buffer& document) {
+void PlanBroadcaster::start_broadcast(NodeId node, std::uint64_t version, const Buffer& document) {
   const auto item = broadcasts_.find(node);
   if (item == broadcasts_.end()) return;
   const ByteView bytes = document.get_view();
   const auto chunk_count = static_cast<std::uint32_t>((bytes.size() + kChunkBytes - 1) / kChunkBytes);
   item->second.document = document;
-  item->second.chunk = {context_.plan->get_version(),
-                        boost::endian::load_big_u64(compute_sha256(bytes).data()), chunk_count,
+  item->second.chunk = {version, boost::endian::load_big_u64(compute_sha256(bytes).data()), chunk_count,
                         context_.random.draw_value<std::uint32_t>() % chunk_count};
   send_next_chunk(node);
 }
@@ -90,30 +94,25 @@ void PlanBroadcaster::send_next_chunk(NodeId node) {
   broadcast.timer.arm_after(broadcast.chunk_interval);
 }
 
-PlanAssembler::PlanAssembler(const NodeContext& context, MessageRouter& router, PlanDistributor& plans)
-    : context_(context), plans_(plans) {
-  router.add_handler<PlanChunk>(std::bind_front(&PlanAssembler::handle_chunk, this));
-}
-
-void PlanAssembler::handle_chunk(const MessageOrigin& origin, const PlanChunk& chunk) {
+std::optional<Bytes> PlanAssembler::add_chunk(NodeId station, const PlanChunk& chunk,
+                                              std::uint64_t lowest_version) {
   if (chunk.chunk_count > kMaximumChunkCount || chunk.index >= chunk.chunk_count ||
       chunk.data.size() > kChunkBytes) {
     throw Error(ErrorCode::kMalformedData, "plan chunk index={} of chunk_count={} with {} bytes is invalid",
                 chunk.index, chunk.chunk_count, chunk.data.size());
   }
-  const std::uint64_t version = context_.plan->get_version();
-  if (chunk.version < version || (chunk.version == version && !context_.plan_signature_ids.empty())) {
-    assemblies_.erase(origin.node);
-    return;
+  if (chunk.version < lowest_version) {
+    assemblies_.erase(station);
+    return std::nullopt;
   }
-  Assembly& assembly = assemblies_[origin.node];
+  Assembly& assembly = assemblies_[station];
   if (assembly.document_id != chunk.document_id) assembly = {chunk.document_id};
   assembly.chunks.try_emplace(chunk.index, chunk.data);
-  if (assembly.chunks.size() < chunk.chunk_count) return;
+  if (assembly.chunks.size() < chunk.chunk_count) return std::nullopt;
   Bytes document;
   for (const auto& [index, data] : assembly.chunks) document.insert(document.end(), data.begin(), data.end());
-  assemblies_.erase(origin.node);
-  plans_.receive_document(origin.node, document);
+  assemblies_.erase(station);
+  return document;
 }
 
 }  // namespace obt

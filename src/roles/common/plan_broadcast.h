@@ -1,8 +1,8 @@
 // Carries the plan to an orbital node that may not transmit, because it has `transmit = "planned"` and its
-// own plan lacks the contact. The station repeats the node's signed part of the plan in its beacons.
+// own plan lacks the contact. The station repeats the node's signed contacts in its beacons.
 #pragma once
 
-#include "roles/common/plan_distributor.h"
+#include "custody/ledger/custody_agent.h"
 
 namespace obt {
 
@@ -20,8 +20,11 @@ struct PlanChunk {
 // Runs on a station.
 class PlanBroadcaster {
  public:
-  PlanBroadcaster(NodeContext& context, LinkLayer& link, const PeerTable& peers, PlanDistributor& plans);
+  // request_document(node) may lead to a call of start_broadcast().
+  PlanBroadcaster(CustodyAgent& agent, std::function<void(NodeId)> request_document);
 
+  void start_broadcast(NodeId node, std::uint64_t version, const Buffer& document);  // If the node is silent.
+  void stop_broadcasts();    // The next update requests new documents.
   void update_broadcasts();  // Call it after the configuration has changed.
 
  private:
@@ -29,7 +32,6 @@ class PlanBroadcaster {
     Broadcast(PlanBroadcaster& owner, NodeId node)
         : timer(owner.context_.loop, [&owner, node] { owner.send_next_chunk(node); }) {}
 
-    std::uint64_t revision = 0;
     Duration chunk_interval{};
     Buffer document;
     PlanChunk chunk;
@@ -37,13 +39,12 @@ class PlanBroadcaster {
   };
 
   std::map<NodeId, BitRate> list_silent_nodes() const;  // With their planned uplink.
-  void start_broadcast(NodeId node, const Buffer& document);
   void send_next_chunk(NodeId node);
 
   NodeContext& context_;
   LinkLayer& link_;
   const PeerTable& peers_;
-  PlanDistributor& plans_;
+  std::function<void(NodeId)> request_document_;
   std::map<NodeId, Broadcast> broadcasts_;
   Timer update_timer_{context_.loop, [this] { update_broadcasts(); }};
 };
@@ -51,7 +52,8 @@ class PlanBroadcaster {
 // Runs on an orbital node. Chunks can be replayed, which is harmless because the plan is signed.
 class PlanAssembler {
  public:
-  PlanAssembler(const NodeContext& context, MessageRouter& router, PlanDistributor& plans);
+  // Returns the document that `chunk` completes. Throws kMalformedData.
+  std::optional<Bytes> add_chunk(NodeId station, const PlanChunk& chunk, std::uint64_t lowest_version);
 
  private:
   struct Assembly {
@@ -59,10 +61,6 @@ class PlanAssembler {
     std::map<std::uint32_t, Bytes> chunks;
   };
 
-  void handle_chunk(const MessageOrigin& origin, const PlanChunk& chunk);
-
-  const NodeContext& context_;
-  PlanDistributor& plans_;
   std::map<NodeId, Assembly> assemblies_;  // By station.
 };
 

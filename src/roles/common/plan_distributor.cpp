@@ -1,248 +1,245 @@
 #include "roles/common/plan_distributor.h"
 
-#include <spdlog/spdlog.h>
-
-#include "custody/store/node_records.h"
+#include "format/plan/plan_encoding.h"
 
 namespace obt {
 namespace {
 
-constexpr std::string_view kPlanRecord = "plan";
-constexpr std::string_view kSignaturesRecord = "plan_contact_signatures";
 constexpr ProblemKind kPlanRejected{"plan_rejected", Severity::kWarning};
-constexpr ProblemKind kPlanFileInvalid{"plan_file_invalid", Severity::kWarning};
 constexpr Duration kRejectionLifetime = 24h;
-constexpr std::size_t kMaximumLocalRowCount = 16'384;
-constexpr Duration kLocalPlanUpdateInterval = 1min;
-constexpr Duration kLocalPlanHistory = 15min;  // Covers the pass that is under way.
+constexpr Duration kFirstRetryInterval = 3s;
+constexpr Duration kMaximumRetryInterval = 1min;
+// Stations spread their requests over this time for each station, in which the other gateways get the plan.
+constexpr Duration kRequestSpreadPerStation = 20ms;
+// A request is one control message.
+constexpr std::size_t kGatewayChunkCount = 28'000;
+constexpr std::size_t kStationChunkCount = 12'000;
+constexpr std::size_t kOrbitalChunkCount = 4096;
 
-// Plans only move away from the archive, so that one station cannot replace the fleet's plan.
-bool is_plan_source(const NodeContext& context, NodeId sender, NodeId recipient) {
-  return context.is_orbital(recipient) || context.is_gateway(sender);
+// Returns the node's part if a gateway has signed it. Without a request, a document has only the contacts.
+std::optional<ContactPlan> read_signed_part(const PlanDocument& document, const ContactPlan& base,
+                                            NodeId self, std::set<NodeId> gateways, const KeyRing& keys,
+                                            std::optional<std::uint64_t>& rejected_version) {
+  if (const auto entry = document.parts.find(self); entry != document.parts.end()) {
+    const auto& [delta, signatures] = entry->second;
+    std::optional<ContactPlan> part = apply_plan_delta(base, delta);
+    if (!part ||
+        (signatures && gateways.contains(signatures->signer) && verify_part(*part, self, *signatures, keys)))
+      return part;
+    rejected_version = delta.version;
+    return std::nullopt;
+  }
+  const ContactPlan plan = decode_plan(document.encoded_plan);
+  for (const PlanSignatures& signatures : document.signatures) {
+    // Checking each signer once bounds the work.
+    if (gateways.erase(signatures.signer) > 0 && verify_contacts(plan, self, signatures, keys))
+      return ContactPlan(plan.get_version(), plan.get_contacts(), base.get_relay_plan());
+  }
+  rejected_version = plan.get_version();
+  return std::nullopt;
 }
 
 }  // namespace
 
-PlanDistributor::PlanDistributor(NodeContext& context, PeerTable& peers, MessageRouter& router,
-                                 SignalSender& signals, BundleReceiver& receiver, FlowTable& flows,
-                                 const std::string& plan_file_error)
-    : context_(context),
-      peers_(peers),
-      router_(router),
-      signals_(signals),
-      flows_(flows),
-      signed_fields_{.signatures =
-                         read_node_record<std::vector<PlanSignatures>>(context.store, kSignaturesRecord)},
-      rejection_timer_(context.loop, [this] { context_.problems.clear_problem(kPlanRejected); }) {
-  if (const auto stored = read_node_record<Bytes>(context_.store, kPlanRecord); !stored.empty()) {
-    context_.plan = std::make_shared<ContactPlan>(decode_plan(stored));
-  } else if (!plan_file_error.empty()) {
-    context_.problems.report_problem(
-        kPlanFileInvalid,
-        {.message = fmt::format("the node has no loaded plan, and uses {} contacts of its plan file: {}",
-                                context_.plan->get_contacts().size(), plan_file_error),
-         .remedy = "Load a plan with `obt plan load`, or correct the file and restart the node."});
+PlanDistributor::PlanDistributor(CustodyAgent& agent, PlanKeeper& keeper)
+    : agent_(agent),
+      keeper_(keeper),
+      needs_refresh_(!context_.is_gateway(context_.self)),
+      rejection_timer_(context_.loop, [this] { context_.problems.clear_problem(kPlanRejected); }) {
+  if (context_.is_gateway(context_.self)) server_.emplace(agent);
+  if (context_.is_station(context_.self)) proxy_.emplace(agent);
+  if (context_.is_orbital(context_.self)) {
+    assembler_.emplace();
+    agent.router.add_handler<PlanChunk>(std::bind_front(&PlanDistributor::handle_chunk, this));
+  } else {
+    agent.router.add_handler<PlanRequest>(std::bind_front(&PlanDistributor::handle_request, this));
   }
-  update_signature_ids();
-  update_local_plan();
-  update_own_signatures();
-  peers_.contact_observers.add_observer([this](NodeId peer, ContactState) { last_offers_.erase(peer); });
-  peers_.status_observers.add_observer(std::bind_front(&PlanDistributor::offer_plan, this));
-  receiver.plan_observers.add_observer(std::bind_front(&PlanDistributor::receive_document, this));
+  agent.peers.contact_observers.add_observer(std::bind_front(&PlanDistributor::handle_contact_state, this));
+  agent.peers.status_observers.add_observer(std::bind_front(&PlanDistributor::handle_status, this));
+  agent.receiver.plan_observers.add_observer(std::bind_front(&PlanDistributor::receive_document, this));
 }
 
 void PlanDistributor::handle_cluster_change() {
-  update_own_signatures();
-  if (const auto rejected = std::exchange(rejected_document_, {}))
-    receive_document(rejected->first, rejected->second.get_view());
+  if (server_) return server_->announce_signatures();
+  if (proxy_) proxy_->update_broadcasts();
+  needs_refresh_ = true;
+  schedule_request(0s);
+}
+
+void PlanDistributor::handle_contact_state(NodeId peer, ContactState state) {
+  if (server_) server_->forget_peer(peer);
+  if (proxy_) proxy_->forget_peer(peer);
+  // A gateway that has restarted may have other keys.
+  needs_refresh_ |= proxy_ && state == ContactState::kOpen && context_.is_gateway(peer);
+  if (peer == requested_peer_) schedule_request(0s);
+}
+
+void PlanDistributor::handle_status(NodeId peer, const PeerStatus& status) {
+  if (server_ && !status.uses_plan_requests) server_->offer_whole_plan(peer, status);
+  if (proxy_ && !status.uses_plan_requests) proxy_->offer_contacts(peer, status);
+  if (request_timer_.is_armed() || !can_update_plan(peer)) return;
+  const std::vector<NodeId> stations =
+      proxy_ ? context_.cluster.list_nodes(Role::kStation) : std::vector<NodeId>();
+  schedule_request(kRequestSpreadPerStation *
+                   (std::ranges::find(stations, context_.self) - stations.begin()));
+}
+
+void PlanDistributor::handle_request(const MessageOrigin& origin, const PlanRequest& request) {
+  if (origin.path != MessagePath::kDirect)
+    throw Error(ErrorCode::kMalformedData, "a plan request must not be relayed");
+  server_ ? server_->handle_request(origin.node, request) : proxy_->handle_request(origin.node, request);
+}
+
+void PlanDistributor::handle_chunk(const MessageOrigin& origin, const PlanChunk& chunk) {
+  const std::uint64_t lowest_version = keeper_.get_version() + (has_verified_plan_ ? 1 : 0);
+  if (const std::optional<Bytes> document = assembler_->add_chunk(origin.node, chunk, lowest_version))
+    receive_document(origin.node, *document);
+}
+
+// Plans only move away from the archive, so that one station cannot replace the fleet's plan.
+bool PlanDistributor::can_update_plan(NodeId peer) const {
+  const PeerStatus* status = agent_.peers.find_status(peer);
+  const std::uint64_t version = keeper_.get_version();
+  return status != nullptr && status->uses_plan_requests && (assembler_ || context_.is_gateway(peer)) &&
+         (status->plan_version > version ||
+          (status->plan_version == version && version > 0 && needs_refresh_));
+}
+
+void PlanDistributor::schedule_request(Duration delay) {
+  retry_interval_ = kFirstRetryInterval;
+  requested_peer_ = kNoNode;
+  request_timer_.arm_after(delay);
+}
+
+void PlanDistributor::send_request() {
+  std::vector<NodeId> sources;
+  std::ranges::copy_if(agent_.peers.get_open_peers(), std::back_inserter(sources),
+                       std::bind_front(&PlanDistributor::can_update_plan, this));
+  if (sources.empty()) return;
+  const NodeId source = requested_peer_ = sources[(context_.self + request_count_++) % sources.size()];
+  request_timer_.arm_after(
+      std::exchange(retry_interval_, std::min(2 * retry_interval_, kMaximumRetryInterval)));
+  const auto request = std::make_shared<PlanRequest>();
+  context_.loop.submit_work(
+      WorkLane::kArchive,
+      [request, self = context_.self, plan = context_.plan,
+       reserve = proxy_ ? proxy_->get_reserve() : nullptr,
+       chunk_count = server_  ? kGatewayChunkCount
+                     : proxy_ ? kStationChunkCount
+                              : kOrbitalChunkCount] {
+        if (reserve) *request = summarize_reserve(*reserve);
+        request->summaries[self] = summarize_plan(*plan, chunk_count);
+      },
+      [this, request, source](const std::optional<Error>& error) {
+        OBT_CHECK(!error);
+        if (agent_.peers.is_open(source)) agent_.router.send_message(source, *request);
+      });
 }
 
 void PlanDistributor::receive_document(NodeId peer, ByteView bytes) {
-  if (!is_plan_source(context_, peer, context_.self)) return;
-  const auto received = std::make_shared<ReceivedPlan>();
-  const Buffer buffer = Buffer::copy_from(bytes);
-  const bool is_orbital = context_.is_orbital(context_.self);
+  if (!assembler_ && !context_.is_gateway(peer)) return;
+  const auto document = std::make_shared<PlanDocument>();
   context_.loop.submit_work(
       WorkLane::kArchive,
-      [received, buffer, is_orbital, self = context_.self, &keys = context_.keys,
-       gateways = context_.cluster.list_nodes(Role::kArchive)] {
-        auto& [prepared, signed_fields] = *received;
-        signed_fields = decode_tagged<PlanDocument>(buffer.get_view());
-        prepared.encoded_plan = std::exchange(signed_fields.encoded_plan, {});
-        if (is_orbital || !prepared.encoded_plan.empty())
-          prepared.plan = std::make_shared<ContactPlan>(decode_plan(prepared.encoded_plan));
-        if (!is_orbital) return;
-        std::set<NodeId> unchecked_signers(gateways.begin(), gateways.end());  // Bounds the work.
-        std::erase_if(signed_fields.signatures, [&](const PlanSignatures& signatures) {
-          return unchecked_signers.erase(signatures.signer) == 0 ||
-                 !verify_orbital_plan(*received->prepared.plan, self, signatures, keys);
-        });
+      [document, buffer = Buffer::copy_from(bytes)] {
+        *document = decode_tagged<PlanDocument>(buffer.get_view());
       },
-      [this, peer, received, buffer, is_orbital](const std::optional<Error>& error) {
+      [this, peer, document](const std::optional<Error>& error) {
         if (error) {
           ++context_.counters.invalid_messages;
-        } else if (is_orbital) {
-          accept_orbital_plan(peer, buffer, std::move(*received));
-        } else {
-          accept_ground_plan(peer, *received);
+        } else if (assembler_) {
+          accept_orbital_part(peer, document);
+        } else if (document->parts.contains(context_.self)) {
+          accept_ground_part(document);
+        } else if (proxy_) {
+          proxy_->forward_parts(*document);
         }
       });
 }
 
-// `received` has only valid signatures. They also replace an equal version that an earlier release stored,
-// whose contacts nothing has verified.
-void PlanDistributor::accept_orbital_plan(NodeId peer, const Buffer& bytes, ReceivedPlan received) {
-  const std::uint64_t version = received.prepared.plan->get_version();
-  if (version < get_version() || (version == get_version() && !signed_fields_.signatures.empty())) return;
-  rejection_timer_.cancel();
-  if (received.signed_fields.signatures.empty()) {
-    ++context_.counters.invalid_messages;
-    rejected_document_.emplace(peer, bytes);
-    rejection_timer_.arm_after(kRejectionLifetime);
-    return context_.problems.report_problem(
-        kPlanRejected,
-        {.message = fmt::format("plan version {} from {} has no valid signature of an archive node, so the "
-                                "node keeps version {}",
-                                version, context_.get_name(peer), get_version()),
-         .remedy = "Upgrade the ground nodes, and distribute the current keys and cluster.toml. If the "
-                   "problem stays, that station's copy was altered: check the station, and load the plan "
-                   "again."});
-  }
-  rejected_document_.reset();
-  context_.problems.clear_problem(kPlanRejected);
-  replace_plan(received.prepared);
-  set_signatures(std::move(received.signed_fields));
-  announce_change();
+// A ground node has the document from a gateway directly, so the link has authenticated it.
+void PlanDistributor::accept_ground_part(const std::shared_ptr<const PlanDocument>& document) {
+  const auto result = std::make_shared<std::pair<PreparedPlan, SharedPlanReserve>>();
+  context_.loop.submit_work(
+      WorkLane::kArchive,
+      [this, result, document, base = context_.plan, reserve = proxy_ ? proxy_->get_reserve() : nullptr] {
+        std::optional<ContactPlan> part = apply_plan_delta(*base, document->parts.at(context_.self).delta);
+        if (!part) return;
+        result->first = keeper_.prepare_plan(std::move(*part));
+        if (reserve) result->second = update_reserve(*reserve, *document);
+      },
+      [this, result](const std::optional<Error>& error) {
+        const auto& [prepared, reserve] = *result;
+        if (error) ++context_.counters.invalid_messages;
+        if (error || !prepared.plan || prepared.plan->get_version() < keeper_.get_version()) return;
+        if (server_) return adopt_plan(prepared);
+        needs_refresh_ = false;
+        proxy_->set_reserve(reserve);
+        prepared.plan->get_version() > keeper_.get_version() ? install_plan(prepared) : announce_version();
+      });
 }
 
-// A ground node has the document from a gateway directly, so the link has authenticated it.
-void PlanDistributor::accept_ground_plan(NodeId peer, const ReceivedPlan& received) {
-  const auto& [prepared, signed_fields] = received;
-  if (context_.is_gateway(context_.self)) return prepared.plan ? adopt_plan(prepared) : void();
-  const bool is_newer = prepared.plan && prepared.plan->get_version() > get_version();
-  if (is_newer) replace_plan(prepared);
-  const auto signatures = std::ranges::find(signed_fields.signatures, peer, &PlanSignatures::signer);
-  const bool has_signatures =
-      signatures != signed_fields.signatures.end() && signatures->version == get_version();
-  if (!is_newer && !has_signatures) return;
-  PlanDocument merged{{}, signed_fields_.signatures};
-  std::erase_if(merged.signatures, [&](const PlanSignatures& other) { return other.signer == peer; });
-  if (has_signatures) merged.signatures.push_back(*signatures);
-  set_signatures(std::move(merged));
-  announce_change();
+// It also replaces an equal version, whose contacts an earlier release may have stored without a signature.
+void PlanDistributor::accept_orbital_part(NodeId station,
+                                          const std::shared_ptr<const PlanDocument>& document) {
+  const auto result = std::make_shared<std::pair<PreparedPlan, std::optional<std::uint64_t>>>();
+  context_.loop.submit_work(
+      WorkLane::kArchive,
+      [this, result, document, base = context_.plan, gateways = context_.cluster.list_nodes(Role::kArchive)] {
+        std::optional<ContactPlan> part =
+            read_signed_part(*document, *base, context_.self, {gateways.begin(), gateways.end()},
+                             context_.keys, result->second);
+        if (part) result->first = keeper_.prepare_plan(std::move(*part));
+      },
+      [this, result, station,
+       has_whole_part = document->parts.contains(context_.self)](const std::optional<Error>& error) {
+        const auto& [prepared, rejected_version] = *result;
+        if (error) ++context_.counters.invalid_messages;
+        if (rejected_version) return reject_plan(station, *rejected_version);
+        const std::uint64_t lowest_version =
+            keeper_.get_version() + (has_verified_plan_ && !has_whole_part ? 1 : 0);
+        if (!prepared.plan || prepared.plan->get_version() < lowest_version) return;
+        rejection_timer_.cancel();
+        context_.problems.clear_problem(kPlanRejected);
+        has_verified_plan_ = true;
+        needs_refresh_ = !has_whole_part;
+        install_plan(prepared);
+      });
+}
+
+void PlanDistributor::reject_plan(NodeId station, std::uint64_t version) {
+  if (version <= keeper_.get_version()) return;
+  ++context_.counters.invalid_messages;
+  rejection_timer_.cancel();
+  rejection_timer_.arm_after(kRejectionLifetime);
+  context_.problems.report_problem(
+      kPlanRejected,
+      {.message = fmt::format("plan version {} from {} has no valid signature of an archive node, so the "
+                              "node keeps version {}",
+                              version, context_.get_name(station), keeper_.get_version()),
+       .remedy = "Upgrade the ground nodes, and distribute the current keys and cluster.toml. If the "
+                 "problem stays, that station's copy was altered: check the station, and load the plan "
+                 "again."});
 }
 
 void PlanDistributor::adopt_plan(const PreparedPlan& prepared) {
-  if (prepared.plan->get_version() <= get_version()) return;
-  replace_plan(prepared);
-  update_own_signatures();
+  if (prepared.plan->get_version() > keeper_.get_version()) install_plan(prepared);
 }
 
-void PlanDistributor::replace_plan(const PreparedPlan& prepared) {
-  spdlog::info("event=plan_adopted version={} contact_count={}", prepared.plan->get_version(),
-               prepared.plan->get_contacts().size());
-  put_node_record(context_.store, kPlanRecord, prepared.encoded_plan);
-  context_.plan = prepared.plan;
-  context_.problems.clear_problem(kPlanFileInvalid);
-  update_local_plan();
+void PlanDistributor::install_plan(const PreparedPlan& prepared) {
+  keeper_.replace_plan(prepared);
+  announce_version();
 }
 
-void PlanDistributor::set_signatures(PlanDocument signed_fields) {
-  signed_fields_ = std::move(signed_fields);
-  update_signature_ids();
-  put_node_record(context_.store, kSignaturesRecord, signed_fields_.signatures);
-}
-
-void PlanDistributor::update_signature_ids() {
-  std::erase_if(signed_fields_.signatures,
-                [this](const PlanSignatures& signatures) { return signatures.version != get_version(); });
-  context_.plan_signature_ids.clear();
-  for (const PlanSignatures& signatures : signed_fields_.signatures)
-    context_.plan_signature_ids[signatures.signer] = signatures.compute_id();
-}
-
-// Ed25519 is deterministic, so the signatures keep their id across a restart, and need no record.
-bool PlanDistributor::update_own_signatures() {
-  if (!context_.is_gateway(context_.self) || get_version() == 0) return true;
-  const SigningInputs inputs{get_version(), context_.keys.get_generation(), context_.cluster.nodes.size()};
-  if (inputs == signed_inputs_) return true;
-  if (std::exchange(is_signing_, true)) return false;
-  const auto result = std::make_shared<std::pair<PlanDocument, Buffer>>();
-  context_.loop.submit_work(
-      WorkLane::kArchive,
-      [result, plan = context_.plan, self = context_.self, &keys = context_.keys,
-       orbital_nodes = context_.cluster.list_nodes(Role::kOrbital)] {
-        PlanDocument document = result->first = sign_plan(*plan, orbital_nodes, self, keys);
-        document.encoded_plan = encode_plan(*plan);
-        result->second = Buffer::copy_from(encode_tagged(document));
-      },
-      [this, result, inputs](const std::optional<Error>& error) {
-        OBT_CHECK(!error);
-        is_signing_ = false;
-        signed_inputs_ = inputs;
-        std::tie(signed_fields_, document_) = std::move(*result);
-        update_signature_ids();
-        if (update_own_signatures()) announce_change();
-      });
-  return false;
-}
-
-void PlanDistributor::announce_change() {
-  ++revision_;
-  for (const NodeId peer : peers_.get_open_peers()) {
-    signals_.send_status(peer);
-    // The reply shows whether another node has supplied the plan in the meantime.
-    router_.send_message(peer, StatusRequest{});
+void PlanDistributor::announce_version() {
+  schedule_request(0s);  // A peer may have a still newer version.
+  for (const NodeId peer : agent_.peers.get_open_peers()) {
+    agent_.signals.send_status(peer);
+    // The reply of a node of 0.4.0 shows whether another node has supplied the plan in the meantime.
+    if (const PeerStatus* status = agent_.peers.find_status(peer);
+        status != nullptr && !status->uses_plan_requests)
+      agent_.router.send_message(peer, StatusRequest{});
   }
-}
-
-void PlanDistributor::update_local_plan() {
-  const ContactPlan& plan = *context_.plan;
-  std::vector<Contact> rows =
-      plan.list_upcoming_contacts(context_.self, WallTime::min(), kMaximumLocalRowCount);
-  if (rows.size() == kMaximumLocalRowCount) {
-    rows = plan.list_upcoming_contacts(context_.self, context_.loop.get_wall_time() - kLocalPlanHistory,
-                                       kMaximumLocalRowCount);
-    local_plan_timer_.arm_after(kLocalPlanUpdateInterval);
-  }
-  local_plan_ = std::make_shared<ContactPlan>(plan.get_version(), std::move(rows));
-  change_observers.notify_observers();
-}
-
-void PlanDistributor::offer_plan(NodeId peer, const PeerStatus& status) {
-  if (!is_plan_source(context_, context_.self, peer) || status.plan_version > get_version() ||
-      get_version() == 0 || !update_own_signatures())
-    return;
-  const bool lacks_plan = status.plan_version < get_version();
-  const bool lacks_signatures =
-      context_.is_orbital(peer) ? status.has_unsigned_plan && !signed_fields_.signatures.empty()
-                                : status.plan_signature_id &&
-                                      status.plan_signature_id != context_.plan_signature_ids[context_.self];
-  const Offer offer{revision_, status.plan_version, status.plan_signature_id};
-  if (!lacks_plan && !lacks_signatures) return;
-  const auto [last_offer, is_first] = last_offers_.try_emplace(peer, offer);
-  if (!is_first && std::exchange(last_offer->second, offer) == offer) return;
-  const auto send_document = [this, peer](const Buffer& document) {
-    if (peers_.is_open(peer)) flows_.get_flow(peer).send_document({DocumentType::kPlan, document});
-  };
-  if (context_.is_orbital(peer)) return create_orbital_document(peer, send_document);
-  send_document(lacks_plan ? document_ : Buffer::copy_from(encode_tagged(signed_fields_)));
-}
-
-void PlanDistributor::create_orbital_document(NodeId orbital_node,
-                                              std::function<void(const Buffer&)> callback) {
-  const auto document = std::make_shared<Buffer>();
-  context_.loop.submit_work(
-      WorkLane::kArchive,
-      [document, orbital_node, plan = context_.plan, signed_fields = signed_fields_] {
-        *document =
-            Buffer::copy_from(encode_tagged(select_orbital_document(*plan, signed_fields, orbital_node)));
-      },
-      [this, document, revision = revision_,
-       callback = std::move(callback)](const std::optional<Error>& error) {
-        OBT_CHECK(!error);
-        if (revision == revision_) callback(*document);
-      });
 }
 
 }  // namespace obt

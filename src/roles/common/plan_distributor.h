@@ -1,68 +1,51 @@
-// Stores the newest contact plan and passes it to every peer that has an older one. Each gateway keeps its
-// own current signatures at every station, and an orbital node accepts a plan that any gateway has signed.
+// Keeps this node's part of the plan current, and serves those of other nodes. A node requests its part from
+// a peer whose status has a newer version, and receives only the rows that it lacks.
 #pragma once
 
 #include "custody/ledger/bundle_receiver.h"
-#include "custody/ledger/flow_table.h"
-#include "roles/common/plan_document.h"
+#include "roles/common/plan_broadcast.h"
+#include "roles/common/plan_keeper.h"
+#include "roles/common/plan_proxy.h"
+#include "roles/common/plan_server.h"
 
 namespace obt {
 
 class PlanDistributor {
  public:
-  // plan_file_error says why context.plan lacks rows of the cluster's plan file. It may be empty.
-  PlanDistributor(NodeContext& context, PeerTable& peers, MessageRouter& router, SignalSender& signals,
-                  BundleReceiver& receiver, FlowTable& flows, const std::string& plan_file_error);
+  PlanDistributor(CustodyAgent& agent, PlanKeeper& keeper);
 
   void adopt_plan(const PreparedPlan& prepared);  // Ignores a plan that is not newer than context.plan.
-  void receive_document(NodeId peer, ByteView bytes);
-  void handle_cluster_change();  // Also of the keys.
-  // Stations only. Calls back with the node's part of the plan, unless that has changed meanwhile.
-  void create_orbital_document(NodeId orbital_node, std::function<void(const Buffer&)> callback);
-  std::uint64_t get_revision() const { return revision_; }  // Changes with the plan or its signatures.
-  // This node's own contacts. Of a long plan it has only the next ones, so the loop can index it.
-  const SharedPlan& get_local_plan() const { return local_plan_; }
-
-  ObserverList<> change_observers;  // Of context.plan or the local plan.
+  void handle_cluster_change();                   // Also of the keys.
 
  private:
-  struct ReceivedPlan {
-    PreparedPlan prepared;  // Its plan is null if the document has none.
-    PlanDocument signed_fields;
-  };
-  // The plan's version, the key generation and the number of nodes.
-  using SigningInputs = std::tuple<std::uint64_t, std::uint64_t, std::size_t>;
-  // revision_, and the plan_version and plan_signature_id that the peer had reported.
-  using Offer = std::tuple<std::uint64_t, std::uint64_t, std::optional<std::uint64_t>>;
+  void handle_contact_state(NodeId peer, ContactState state);
+  void handle_status(NodeId peer, const PeerStatus& status);
+  void handle_request(const MessageOrigin& origin, const PlanRequest& request);
+  void handle_chunk(const MessageOrigin& origin, const PlanChunk& chunk);
+  bool can_update_plan(NodeId peer) const;
+  void schedule_request(Duration delay);
+  void send_request();
+  void receive_document(NodeId peer, ByteView bytes);
+  void accept_ground_part(const std::shared_ptr<const PlanDocument>& document);
+  void accept_orbital_part(NodeId station, const std::shared_ptr<const PlanDocument>& document);
+  void reject_plan(NodeId station, std::uint64_t version);
+  void install_plan(const PreparedPlan& prepared);
+  void announce_version();
 
-  std::uint64_t get_version() const { return context_.plan->get_version(); }
-  void accept_orbital_plan(NodeId peer, const Buffer& bytes, ReceivedPlan received);
-  void accept_ground_plan(NodeId peer, const ReceivedPlan& received);
-  void replace_plan(const PreparedPlan& prepared);
-  void set_signatures(PlanDocument signed_fields);
-  void update_signature_ids();
-  bool update_own_signatures();  // Gateways only. Returns whether they are current.
-  void announce_change();
-  void update_local_plan();
-  void offer_plan(NodeId peer, const PeerStatus& status);
-
-  NodeContext& context_;
-  PeerTable& peers_;
-  MessageRouter& router_;
-  SignalSender& signals_;
-  FlowTable& flows_;
-  SharedPlan local_plan_;
-  PlanDocument signed_fields_;  // The signatures of context.plan, without encoded_plan.
-  std::uint64_t revision_ = 0;
-  std::map<NodeId, Offer> last_offers_;  // In the current contact.
-  // Gateways only.
-  Buffer document_;
-  SigningInputs signed_inputs_;
-  bool is_signing_ = false;
-  // Orbital nodes only: the last rejected document and its sender, for a retry with new keys.
-  std::optional<std::pair<NodeId, Buffer>> rejected_document_;
+  CustodyAgent& agent_;
+  NodeContext& context_ = agent_.context;
+  PlanKeeper& keeper_;
+  std::optional<PlanServer> server_;        // On a gateway.
+  std::optional<PlanProxy> proxy_;          // On a station.
+  std::optional<PlanAssembler> assembler_;  // On an orbital node.
+  // A part also depends on the gateway's keys and crosslink file, so an equal version is requested once more.
+  bool needs_refresh_ = false;
+  bool has_verified_plan_ = false;  // In this process.
+  std::size_t request_count_ = 0;
+  NodeId requested_peer_ = kNoNode;
+  Duration retry_interval_{};
+  Timer request_timer_{context_.loop, [this] { send_request(); }};
   Timer rejection_timer_;
-  Timer local_plan_timer_{context_.loop, [this] { update_local_plan(); }};
 };
 
 }  // namespace obt

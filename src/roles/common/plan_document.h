@@ -1,14 +1,41 @@
-// A contact plan in the forms that a node stores and sends. A large plan takes a second to convert, so a
-// running node calls these functions on a worker thread.
+// A contact plan in the forms that nodes exchange. A large plan takes a second to convert, so a running node
+// calls these functions on a worker thread.
 #pragma once
 
 #include "base/security/key_ring.h"
-#include "format/plan/contact_plan.h"
+#include "custody/messaging/messages.h"
+#include "format/plan/plan_delta.h"
 
 namespace obt {
 
-// One gateway's signatures of a plan. Each covers the version, an orbital node's id and all of its contacts,
-// so a station can pass on one node's part, and can change nothing in it.
+inline constexpr std::size_t kMaximumRequestedPartCount = 128;
+
+// Asks for the current parts of the plan of some nodes. A gateway's part is the whole plan.
+struct PlanRequest {
+  static constexpr MessageType kType = MessageType::kPlanRequest;
+  std::map<NodeId, PlanSummary> summaries;  // Of the parts that the sender has.
+
+  OBT_FIELDS(summaries)
+};
+
+// A gateway's signatures of an orbital node's part, so a station can pass it on, and can change nothing in
+// it.
+struct PartSignatures {
+  NodeId signer = kNoNode;
+  Signature whole_part{};
+  Signature contacts{};  // As in PlanSignatures.
+
+  OBT_FIELDS(signer, whole_part, contacts)
+};
+
+struct PlanPart {
+  PlanDelta delta;
+  std::optional<PartSignatures> signatures;  // Of an orbital node's part.
+
+  OBT_FIELDS(delta, signatures)
+};
+
+// One gateway's signatures. Each covers the version, an orbital node's id and all of its contacts.
 struct PlanSignatures {
   NodeId signer = kNoNode;
   std::uint64_t version = 0;
@@ -20,27 +47,24 @@ struct PlanSignatures {
 };
 
 struct PlanDocument {
+  // The form that needs no request, for beacons and for nodes of 0.4.0. It has only contacts.
   Bytes encoded_plan;  // Empty if the recipient, a station, has the plan and lacks only the signatures.
   std::vector<PlanSignatures> signatures;
+  std::map<NodeId, PlanPart> parts;  // The reply to a PlanRequest.
 
-  OBT_FIELDS(kRetiredField<Bytes>, encoded_plan, signatures)
+  OBT_FIELDS(kRetiredField<Bytes>, encoded_plan, signatures, parts)
 };
 
-struct PreparedPlan {
-  SharedPlan plan;
-  Bytes encoded_plan;
-};
+PartSignatures sign_part(const ContactPlan& part, NodeId orbital_node, NodeId signer, const KeyRing& keys);
+bool verify_part(const ContactPlan& part, NodeId orbital_node, const PartSignatures& signatures,
+                 const KeyRing& keys);
 
-PreparedPlan prepare_plan(ContactPlan plan);
-
-// Returns the signatures, without encoded_plan.
-PlanDocument sign_plan(const ContactPlan& plan, std::span<const NodeId> orbital_nodes, NodeId signer,
-                       const KeyRing& keys);
-// The part of `plan` and of the signatures in `document` that concerns orbital_node.
-PlanDocument select_orbital_document(const ContactPlan& plan, const PlanDocument& document,
-                                     NodeId orbital_node);
-// Whether `signatures` vouches that `plan` is exactly the part of orbital_node.
-bool verify_orbital_plan(const ContactPlan& plan, NodeId orbital_node, const PlanSignatures& signatures,
-                         const KeyRing& keys);
+PlanSignatures sign_contacts(const ContactPlan& plan, std::span<const NodeId> orbital_nodes, NodeId signer,
+                             const KeyRing& keys);
+PlanDocument create_contacts_document(const ContactPlan& part, NodeId orbital_node,
+                                      const PartSignatures& signatures);
+// Whether `signatures` vouches that `plan` has exactly the contacts of orbital_node.
+bool verify_contacts(const ContactPlan& plan, NodeId orbital_node, const PlanSignatures& signatures,
+                     const KeyRing& keys);
 
 }  // namespace obt

@@ -1,8 +1,11 @@
 #include "roles/common/plan_issuer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <charconv>
 
 #include "archive/object_store/record_format.h"
+#include "format/plan/plan_encoding.h"
 #include "format/plan/plan_version.h"
 
 namespace obt {
@@ -46,12 +49,26 @@ ContactPlan read_stored_plan(ObjectStore& store, std::uint64_t version) {
   return decode_plan(*record);
 }
 
+// Those of the newest plan that can be read. A load must also be able to replace a damaged one.
+RelayPlan read_loaded_crosslinks(ObjectStore& store, std::uint64_t stored_version,
+                                 const ContactPlan& current_plan) {
+  RelayPlan relay_plan = current_plan.get_relay_plan();
+  try {
+    if (stored_version > current_plan.get_version())
+      relay_plan = read_stored_plan(store, stored_version).get_relay_plan();
+  } catch (const Error& error) {
+    spdlog::warn("event=stored_plan_unreadable version={} error={}", stored_version, error.what());
+  }
+  return relay_plan.is_loaded ? relay_plan : RelayPlan();
+}
+
 }  // namespace
 
-PlanIssuer::PlanIssuer(NodeContext& context, PeerTable& peers, PlanDistributor& distributor,
-                       std::shared_ptr<ObjectStore> store)
+PlanIssuer::PlanIssuer(NodeContext& context, PeerTable& peers, const PlanKeeper& keeper,
+                       PlanDistributor& distributor, std::shared_ptr<ObjectStore> store)
     : context_(context),
       peers_(peers),
+      keeper_(keeper),
       distributor_(distributor),
       store_(std::move(store)),
       synchronization_job_(
@@ -62,19 +79,17 @@ PlanIssuer::PlanIssuer(NodeContext& context, PeerTable& peers, PlanDistributor& 
           [this] { return prepare_synchronization(); }) {
   peers_.status_observers.add_observer(
       [this](NodeId peer, const PeerStatus& status) { handle_reported_version(peer, status.plan_version); });
-  distributor_.change_observers.add_observer([this] {
-    if (get_version() >= highest_reported_version_) context_.problems.clear_problem(kPlanMissing);
-    report_unplanned_nodes();
-  });
-  report_unplanned_nodes();
+  update_problems();
   if (get_version() > 0) synchronization_job_.schedule_attempt();
 }
 
 // A loaded plan names nodes by id, so it has no contacts for a replacement either.
-void PlanIssuer::report_unplanned_nodes() {
+void PlanIssuer::update_problems() {
+  if (get_version() >= highest_reported_version_) context_.problems.clear_problem(kPlanMissing);
   for (const NodeConfig& node : context_.cluster.nodes) {
     if (node.role == Role::kArchive || node.transmit != TransmitPolicy::kPlanned ||
-        !context_.plan->list_upcoming_contacts(node.id, WallTime::min(), 1).empty()) {
+        !context_.plan->list_upcoming_contacts(node.id, WallTime::min(), 1).empty() ||
+        !context_.plan->list_crosslinks(node.id).empty()) {
       context_.problems.clear_problem(kNodeNotInPlan, node.name);
       continue;
     }
@@ -88,13 +103,16 @@ void PlanIssuer::report_unplanned_nodes() {
 
 void PlanIssuer::load_plan(const SharedPlan& plan, const LoadCallback& callback) {
   const auto prepared = std::make_shared<PreparedPlan>();
-  const auto number_plan =
-      [plan, prepared, known_version = std::max(get_version(), highest_reported_version_),
-       random_value = context_.random.draw_value<std::uint64_t>()](std::uint64_t stored_version) {
-        const std::uint64_t version =
-            compute_next_plan_version(std::max(known_version, stored_version), random_value);
-        *prepared = prepare_plan({version, plan->get_contacts()});
-      };
+  const auto number_plan = [this, plan, prepared, current_plan = context_.plan,
+                            known_version = std::max(get_version(), highest_reported_version_),
+                            random_value =
+                                context_.random.draw_value<std::uint64_t>()](std::uint64_t stored_version) {
+    const std::uint64_t version =
+        compute_next_plan_version(std::max(known_version, stored_version), random_value);
+    RelayPlan relay_plan = plan->get_relay_plan();
+    if (!relay_plan.is_loaded) relay_plan = read_loaded_crosslinks(*store_, stored_version, *current_plan);
+    *prepared = keeper_.prepare_plan({version, plan->get_contacts(), std::move(relay_plan)});
+  };
   context_.loop.submit_work(
       WorkLane::kRequest,
       [this, prepared, number_plan] {
@@ -143,7 +161,7 @@ JobAttempt PlanIssuer::prepare_synchronization() {
             if (stored_version < plan->get_version())
               store_plan(*store_, plan->get_version(), encode_plan(*plan));
             if (stored_version > plan->get_version())
-              *newer_plan = prepare_plan(read_stored_plan(*store_, stored_version));
+              *newer_plan = keeper_.prepare_plan(read_stored_plan(*store_, stored_version));
           },
           [this, newer_plan, reported_version = highest_reported_version_] {
             if (*newer_plan) distributor_.adopt_plan(**newer_plan);
@@ -160,9 +178,7 @@ void PlanIssuer::handle_missing_plan() {
       kPlanMissing,
       {.message = fmt::format("the fleet uses plan version {}, but this node and the store have version {}",
                               highest_reported_version_, get_version()),
-       .remedy =
-           "Load the plan on this node with `obt plan load`. A station that still has it prints it with "
-           "`obt plan show --csv`."});
+       .remedy = "Load the plan on this node with `obt plan load`."});
 }
 
 }  // namespace obt

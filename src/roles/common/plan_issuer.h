@@ -15,14 +15,15 @@ class PlanIssuer {
   // reachable.
   using LoadCallback = std::function<void(std::optional<std::uint64_t>)>;
 
-  PlanIssuer(NodeContext& context, PeerTable& peers, PlanDistributor& distributor,
+  PlanIssuer(NodeContext& context, PeerTable& peers, const PlanKeeper& keeper, PlanDistributor& distributor,
              std::shared_ptr<ObjectStore> store);
 
+  // A plan without loaded crosslinks keeps those of the previous one.
   void load_plan(const SharedPlan& plan, const LoadCallback& callback);
   void handle_reported_version(NodeId peer, std::uint64_t version);
   void synchronize_with_store() { synchronization_job_.schedule_attempt(); }
 
-  void report_unplanned_nodes();  // Call it when the cluster has changed.
+  void update_problems();  // Call it when the plan or the cluster has changed.
 
  private:
   std::uint64_t get_version() const { return context_.plan->get_version(); }
@@ -32,6 +33,7 @@ class PlanIssuer {
 
   NodeContext& context_;
   PeerTable& peers_;
+  const PlanKeeper& keeper_;
   PlanDistributor& distributor_;
   std::shared_ptr<ObjectStore> store_;
   std::set<NodeId> reporting_peers_;  // Those that have reported a version to this process.

@@ -40,10 +40,12 @@ std::uint64_t get_file_bytes(const Manifest& manifest) {
   return manifest.content ? manifest.content->size_bytes : 0;
 }
 
-std::string explain_eta(std::optional<WallTime> eta, WallTime deadline) {
+std::string explain_eta(std::optional<WallTime> eta, WallTime deadline, bool has_crosslinks) {
   if (!eta) return "the plan ends first";
-  return fmt::format("the ETA would be {}{}", format_time(std::chrono::ceil<std::chrono::milliseconds>(*eta)),
-                     *eta <= deadline ? ", but admission needs a margin for loss and repair" : "");
+  std::string text = "the ETA would be " + format_time(std::chrono::ceil<std::chrono::milliseconds>(*eta));
+  if (*eta > deadline) return text;
+  return text + ", but admission needs a margin for loss and repair" +
+         (has_crosslinks ? ", and counts no relayed pass" : "");
 }
 
 }  // namespace
@@ -54,8 +56,7 @@ std::string explain_blocked_deadline(const Manifest& manifest, const Reason& obs
 }
 
 TransferSchedule::TransferSchedule(NodeContext& context, LinkLayer& link, PeerTable& peers, Ledger& ledger,
-                                   const StorageBudget& storage, PlanDistributor& plans,
-                                   StatusPublisher& statuses)
+                                   const StorageBudget& storage, PlanKeeper& plans, StatusPublisher& statuses)
     : context_(context),
       link_(link),
       peers_(peers),
@@ -159,7 +160,7 @@ std::optional<std::string> TransferSchedule::find_refusal_reason(const Manifest&
                      payload_bytes == 1 ? "even one byte" : fmt::format("{} bytes", payload_bytes),
                      format_time(*manifest.deadline),
                      stations.empty()
-                         ? explain_eta(booking.eta, *manifest.deadline)
+                         ? explain_eta(booking.eta, *manifest.deadline, context_.cluster.has_crosslinks())
                          : "stations that last reported no storage or no working archive do not count: " +
                                format_node_names(context_, stations));
 }
@@ -251,11 +252,19 @@ void TransferSchedule::observe_contacts() {
   std::vector<OpenContact> contacts;
   for (const NodeId station : peers_.get_open_peers()) {
     const LinkStatus link = link_.get_status(station);
-    if (link.pass_holder != kNoNode) continue;  // Other sources can take that capacity.
-    if (!context_.link_obstacles.get_pass_grant(station).has_uplink)
+    const bool is_relayed = link.pass_holder != kNoNode;
+    const PassGrant grant = context_.link_obstacles.get_pass_grant(station);
+    if (!is_relayed && !grant.has_uplink)
       last_short_pull_backlog_time_ = context_.get_time();  // Another source fills the uplink.
-    contacts.push_back({station, now - peers_.get_state_age(station), link.send_rate, measure_uplink(link),
-                        link.loss_fraction});
+    // The rate that other sources leave says nothing about what an admitted deadline would get.
+    const bool has_whole_downlink = grant.has_downlink && !grant.downlink_limit;
+    contacts.push_back({station,
+                        now - peers_.get_state_age(station),
+                        is_relayed || has_whole_downlink ? link.send_rate : BitRate{},
+                        measure_uplink(link),
+                        link.loss_fraction,
+                        is_relayed,
+                        {grant.has_downlink, grant.has_uplink}});
   }
   scheduler_->observe_contacts(now, contacts);
 }

@@ -3,7 +3,7 @@
 
 #include "archive/status/status_publisher.h"
 #include "custody/ledger/entry_table.h"
-#include "roles/common/plan_distributor.h"
+#include "roles/common/plan_keeper.h"
 #include "transport/routing/scheduler.h"
 
 namespace obt {
@@ -14,7 +14,7 @@ std::string explain_blocked_deadline(const Manifest& manifest, const Reason& obs
 class TransferSchedule {
  public:
   TransferSchedule(NodeContext& context, LinkLayer& link, PeerTable& peers, Ledger& ledger,
-                   const StorageBudget& storage, PlanDistributor& plans, StatusPublisher& statuses);
+                   const StorageBudget& storage, PlanKeeper& plans, StatusPublisher& statuses);
 
   // Books a new transfer, or one whose size or priority has changed.
   void add_entry(const CustodyEntry& entry);

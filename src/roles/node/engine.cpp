@@ -12,7 +12,6 @@
 #include "custody/messaging/disk_monitor.h"
 #include "migration/archive_migration.h"
 #include "migration/journal_migration.h"
-#include "roles/common/plan_broadcast.h"
 #include "roles/common/plan_issuer.h"
 #include "roles/gateway/gateway_role.h"
 #include "roles/node/heap_prefaulter.h"
@@ -74,18 +73,15 @@ class NodeEngine final : public Engine {
                 *store_,
                 environment.trace,
                 environment.initial_plan}),
-        plans_(agent_.context, agent_.peers, agent_.router, agent_.signals, agent_.receiver, agent_.flows,
-               environment.plan_file_error),
+        plans_(agent_.context, environment.plan_file_errors),
         disk_monitor_(agent_.context, agent_.peers, agent_.router, environment.directory_fingerprint,
                       environment.handle_old_disk),
         role_(create_role(environment)) {
     agent_.context.policy = role_.get();
     report_stranded_transfers(agent_.context, agent_.ledger);
     start_plan_exchange(environment);
-    const auto set_link_plan = [this] { agent_.link->set_plan(plans_.get_local_plan()); };
-    set_link_plan();
-    if (!environment.crosslink_plan.empty()) agent_.link->set_crosslink_plan(environment.crosslink_plan);
-    plans_.change_observers.add_observer(set_link_plan);
+    handle_plan_change();
+    plans_.change_observers.add_observer(std::bind_front(&NodeEngine::handle_plan_change, this));
     store_->get_integrity().start_scrubbing(std::bind_front(&NodeEngine::handle_scrub_result, this));
     request_gateway_contacts();
     start_monitors();
@@ -180,14 +176,11 @@ class NodeEngine final : public Engine {
     agent_.ledger.commit_changes(std::move(callback));
   }
   void handle_cluster_change() override {
-    agent_.link->set_plan(plans_.get_local_plan());
+    handle_plan_change();
     request_gateway_contacts();
     agent_.peers.update_gateway_rankings();
-    plans_.handle_cluster_change();
+    plan_distributor_.handle_cluster_change();
     report_stranded_transfers(agent_.context, agent_.ledger);
-    report_stranded_transfers(agent_.context, agent_.ledger);
-    if (plan_issuer_) plan_issuer_->report_unplanned_nodes();
-    if (plan_broadcaster_) plan_broadcaster_->update_broadcasts();
   }
 
   void record_revocation() override { disk_monitor_.record_revocation(); }
@@ -267,13 +260,19 @@ class NodeEngine final : public Engine {
     return std::make_unique<GatewayRole>(services, *environment.archive);
   }
 
+  void handle_plan_change() {
+    const NodeContext& context = agent_.context;
+    agent_.link->set_plan(plans_.get_local_plan());
+    if (context.cluster.has_crosslinks() && context.is_orbital(context.self))
+      agent_.link->set_crosslink_plan(plans_.get_local_plan()->get_relay_plan().crosslinks);
+    if (plan_issuer_) plan_issuer_->update_problems();
+  }
+
   void start_plan_exchange(const EngineEnvironment& environment) {
     NodeContext& context = agent_.context;
-    if (context.is_orbital(context.self)) plan_assembler_.emplace(context, agent_.router, plans_);
-    if (context.is_station(context.self))
-      plan_broadcaster_.emplace(context, *agent_.link, agent_.peers, plans_);
     if (!context.is_gateway(context.self)) return;
-    plan_issuer_.emplace(context, agent_.peers, plans_, environment.archive->get_object_store());
+    plan_issuer_.emplace(context, agent_.peers, plans_, plan_distributor_,
+                         environment.archive->get_object_store());
     // The store may be the only place that has the plan.
     const auto read_stored_plan = [this] {
       if (!archive_monitor_->get_obstacle()) plan_issuer_->synchronize_with_store();
@@ -359,9 +358,8 @@ class NodeEngine final : public Engine {
   std::unique_ptr<CustodyStore> store_;
   Catalog catalog_;
   CustodyAgent agent_;
-  PlanDistributor plans_;
-  std::optional<PlanBroadcaster> plan_broadcaster_;
-  std::optional<PlanAssembler> plan_assembler_;
+  PlanKeeper plans_;
+  PlanDistributor plan_distributor_{agent_, plans_};
   std::optional<PlanIssuer> plan_issuer_;
   TransmitInhibit inhibit_{agent_.context, *agent_.link};
   DiskMonitor disk_monitor_;

@@ -8,6 +8,7 @@
 #include "archive/status/submission.h"
 #include "custody/messaging/disk_history.h"
 #include "custody/messaging/trace.h"
+#include "format/plan/plan_file.h"
 #include "roles/orbital/push/push_writer.h"
 #include "transport/link/link_layer.h"
 
@@ -28,10 +29,9 @@ struct EngineEnvironment {
   TraceSink* trace = nullptr;
   bool use_ingest_threads = true;
   CatalogOptions catalog;
-  std::string plan_file_error;              // Why initial_plan lacks rows of the plan file, or empty.
+  PlanFileErrors plan_file_errors;
   std::uint64_t directory_fingerprint = 0;  // It changes when the data directory is copied.
-  std::vector<Crosslink> crosslink_plan;
-  OldDiskHandler handle_old_disk;  // Optional.
+  OldDiskHandler handle_old_disk;           // Optional.
 };
 
 inline constexpr std::size_t kMaximumProblemExampleCount = 50;

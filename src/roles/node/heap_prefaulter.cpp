@@ -22,7 +22,7 @@ std::uint64_t compute_buffered_bytes(const Pass& pass) {
 
 }  // namespace
 
-HeapPrefaulter::HeapPrefaulter(CustodyAgent& agent, PlanDistributor& plans) : agent_(agent) {
+HeapPrefaulter::HeapPrefaulter(CustodyAgent& agent, PlanKeeper& plans) : agent_(agent) {
   timer_.arm_after(0s);
   plans.change_observers.add_observer([this] { timer_.arm_after(0s); });
   if (!agent_.context.is_orbital(agent_.context.self)) return;

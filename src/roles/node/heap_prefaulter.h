@@ -5,13 +5,13 @@
 #pragma once
 
 #include "custody/ledger/custody_agent.h"
-#include "roles/common/plan_distributor.h"
+#include "roles/common/plan_keeper.h"
 
 namespace obt {
 
 class HeapPrefaulter {
  public:
-  HeapPrefaulter(CustodyAgent& agent, PlanDistributor& plans);
+  HeapPrefaulter(CustodyAgent& agent, PlanKeeper& plans);
 
  private:
   void prepare_next_pass();

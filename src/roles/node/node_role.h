@@ -7,14 +7,14 @@
 #include "archive/status/status_publisher.h"
 #include "archive/status/storage_monitor.h"
 #include "custody/ledger/custody_agent.h"
-#include "roles/common/plan_distributor.h"
+#include "roles/common/plan_keeper.h"
 
 namespace obt {
 
 struct RoleServices {
   CustodyAgent& agent;
   Catalog& catalog;
-  PlanDistributor& plans;
+  PlanKeeper& plans;
   PassHistory& passes;
   const StorageMonitor& storage_monitor;
   FileSystem& file_system;

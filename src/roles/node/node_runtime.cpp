@@ -20,7 +20,6 @@ namespace obt {
 namespace {
 
 constexpr Duration kArchiveIdPollInterval = 2s;
-constexpr ProblemKind kCrosslinkPlanInvalid{"crosslink_plan_invalid", Severity::kWarning};
 constexpr ProblemKind kReloadFailed{"reload_failed"};
 
 FileDescriptor lock_data_directory(FileSystem& file_system, const ClusterConfig& cluster,
@@ -117,7 +116,6 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
   if (self_.role == Role::kArchive)
     archive_ = open_archive(cluster_.archive, self_.name, file_system_, random_);
   const InitialPlan initial_plan = read_initial_plan(cluster_, self);
-  const InitialCrosslinks initial_crosslinks = read_initial_crosslinks(cluster_, self);
   // A data directory of 0.3.0 has only the journal's reserve, and its disk may be full. A gateway needs its
   // catalog to free space, and an orbital node only its journal.
   if (self_.role == Role::kArchive) {
@@ -139,18 +137,11 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
        .trace = trace_.get(),
        .catalog = {.database_path =
                        self_.role == Role::kStation ? Path() : self_.data_directory / "catalog.sqlite"},
-       .plan_file_error = initial_plan.error,
+       .plan_file_errors = initial_plan.errors,
        .directory_fingerprint = read_change_stamp(self_.data_directory / "node_id"),
-       .crosslink_plan = initial_crosslinks.crosslinks,
        .handle_old_disk = [this](const BootId& boot_id) {
          tokens_.revoke_restored_tokens(format_hex(boot_id));
        }});
-  if (!initial_crosslinks.error.empty()) {
-    engine_->get_problems().report_problem(
-        kCrosslinkPlanInvalid,
-        {.message = "the node treats every crosslink as unplanned: " + initial_crosslinks.error,
-         .remedy = "Correct the file and restart the node."});
-  }
   if (trace_) loop_.set_iteration_handler([this] { trace_->flush_events(); });
   loop_.watch_descriptor(signals_.get_descriptor(), [this] { handle_signal(); });
   link_threads_.start_threads();

@@ -1,5 +1,6 @@
 // Explains an orbital node's pending transfers to its users.
 #include "archive/status/link_reason.h"
+#include "format/plan/relayed_contacts.h"
 #include "roles/orbital/orbital_role.h"
 
 namespace obt {
@@ -154,7 +155,7 @@ Reason OrbitalRole::explain_queueing(const TransferStatus& status) const {
   const std::set<NodeId>& stations = agent_.peers.get_open_peers();
   if (stations.empty()) {
     const bool has_plan =
-        !agent_.context.plan->list_upcoming_contacts(agent_.context.self, agent_.get_wall_time(), 1).empty();
+        !list_reachable_passes(*agent_.context.plan, agent_.context.self, agent_.get_wall_time(), 1).empty();
     return has_plan ? Reason{ReasonCode::kWaitingForContact, "waiting for a contact"}
                     : Reason{ReasonCode::kPlanExhausted, "waiting for a contact; the plan has none left"};
   }

@@ -37,9 +37,14 @@ void PassClaimant::update_demand() {
   std::erase_if(admitted_deadlines_, [&](const auto& item) {
     return item.second < now || agent_.ledger.find_entry(item.first) == nullptr;
   });
+  // A relayed contact must also stay open until a newer plan has arrived.
+  const bool awaits_plan = std::ranges::any_of(agent_.peers.get_open_peers(), [this](NodeId station) {
+    const PeerStatus* status = agent_.peers.find_status(station);
+    return status != nullptr && status->plan_version > agent_.context.plan->get_version();
+  });
   const PassDemand demand{compute_claim(downlink_.list_waiting_pushes(), now),
                           compute_claim(pulls_.list_waiting_pulls(), now),
-                          !agent_.ledger.get_entries().empty()};
+                          awaits_plan || !agent_.ledger.get_entries().empty()};
   if (std::exchange(demand_, demand) != demand) agent_.link->set_pass_demand(demand);
   const bool is_busy = demand.has_transfers && !agent_.peers.get_open_peers().empty();
   update_timer_.arm_after(is_busy ? kBusyDemandInterval : kIdleDemandInterval);

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <set>
 
+#include "format/plan/relayed_contacts.h"
 #include "transport/routing/delivery_curve.h"
 
 namespace obt {
@@ -52,6 +53,12 @@ void add_contact(ContactGraph& graph, const GraphContact& contact) {
 
 }  // namespace
 
+void CapacityModel::set_plan(const ContactPlan& plan) {
+  passes_ = group_passes(plan.select_contacts(orbital_node_));
+  shared_capacity_.set_relayed_contacts(
+      list_relayed_contacts(plan, orbital_node_, WallTime::min(), SIZE_MAX));
+}
+
 void CapacityModel::advance_time(WallTime now) {
   observation_start_ = std::min(observation_start_, now);
   for (auto& [station, history] : stations_) {
@@ -66,11 +73,13 @@ void CapacityModel::advance_time(WallTime now) {
 
 void CapacityModel::observe_contacts(WallTime now, const std::vector<OpenContact>& contacts) {
   advance_time(now);
+  shared_capacity_.observe_contacts(now, contacts);
   for (auto& [station, history] : stations_) {
     if (!history.is_open && !find_current_row(station)) history.rate_ratios.fill(1);
     if (std::exchange(history.is_open, false)) history.close_time = now;
   }
   for (const OpenContact& contact : contacts) {
+    if (contact.is_relayed) continue;
     StationHistory& history = stations_[contact.station];
     history.contact = contact;
     history.is_open = true;
@@ -192,6 +201,18 @@ StationEstimate CapacityModel::estimate_station(NodeId station) const {
 }
 
 ContactGraph CapacityModel::build_graph(Direction direction, Estimate estimate) const {
+  return add_ground_network(build_space_graph(direction, estimate), direction);
+}
+
+std::optional<ContactGraph> CapacityModel::build_shared_graph(Direction direction) const {
+  if (!shared_capacity_.has_effect(direction)) return std::nullopt;
+  ContactGraph graph = build_space_graph(direction, Estimate::kExpected);
+  shared_capacity_.apply_to_graph(graph, orbital_node_, now_, direction,
+                                  kPayloadFraction * (1 - loss_fraction_));
+  return add_ground_network(std::move(graph), direction);
+}
+
+ContactGraph CapacityModel::build_space_graph(Direction direction, Estimate estimate) const {
   ContactGraph graph;
   for (const auto& [station, history] : stations_) {
     if (history.is_open && !find_current_row(station))
@@ -199,10 +220,6 @@ ContactGraph CapacityModel::build_graph(Direction direction, Estimate estimate) 
   }
   for (const Pass& pass : passes_) {
     if (pass.end > now_) add_planned_contacts(graph, pass, direction, estimate);
-  }
-  add_ground_network(graph, direction);
-  if (direction == Direction::kPull) {
-    for (GraphContact& contact : graph.contacts) std::swap(contact.from, contact.to);
   }
   return graph;
 }
@@ -292,7 +309,7 @@ void CapacityModel::add_unplanned_contact(ContactGraph& graph, const StationHist
                       get_rate(contact, direction) * estimate_goodput_fraction(history, estimate)});
 }
 
-void CapacityModel::add_ground_network(ContactGraph& graph, Direction direction) const {
+ContactGraph CapacityModel::add_ground_network(ContactGraph graph, Direction direction) const {
   std::set<NodeId> stations;
   for (const GraphContact& contact : graph.contacts) stations.insert(contact.to);
   for (const NodeId station : stations) {
@@ -305,6 +322,10 @@ void CapacityModel::add_ground_network(ContactGraph& graph, Direction direction)
                               .backlog = direction == Direction::kPush ? estimate.backlog : 0});
     graph.storage[station] = estimate.storage;
   }
+  if (direction == Direction::kPull) {
+    for (GraphContact& contact : graph.contacts) std::swap(contact.from, contact.to);
+  }
+  return graph;
 }
 
 }  // namespace obt

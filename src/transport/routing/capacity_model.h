@@ -1,9 +1,7 @@
 // Turns the plan, and what an orbital node has observed, into the contact graph that it can count on.
 #pragma once
 
-#include "format/plan/pass.h"
-#include "transport/routing/contact_graph.h"
-#include "transport/routing/scheduler.h"
+#include "transport/routing/shared_capacity.h"
 
 namespace obt {
 
@@ -31,14 +29,20 @@ class CapacityModel {
   CapacityModel(const ClusterConfig& cluster, NodeId orbital_node)
       : cluster_(cluster), orbital_node_(orbital_node) {}
 
-  void set_plan(const ContactPlan& plan) { passes_ = group_passes(plan.select_contacts(orbital_node_)); }
+  void set_plan(const ContactPlan& plan);
+  void set_backlog(Direction direction, bool has_backlog) {
+    shared_capacity_.set_backlog(direction, has_backlog);
+  }
   void observe_contacts(WallTime now, const std::vector<OpenContact>& contacts);
   void observe_station(WallTime now, NodeId station, const StationLoad& load);
   void observe_custody(WallTime now, NodeId station, std::uint64_t size_bytes);
   // Learns from the planned passes that have ended. The queries below are relative to `now`.
   void advance_time(WallTime now);
 
+  // The node's own passes, all of which a transfer with an admitted deadline gets.
   ContactGraph build_graph(Direction direction, Estimate estimate) const;
+  // The expected share of its own and its relayed passes. nullopt if it shares no passes with other nodes.
+  std::optional<ContactGraph> build_shared_graph(Direction direction) const;
   // The conservative graph without the obstructed stations, and with the backlog that is not yet reported.
   ContactGraph build_admission_graph(Direction direction) const;
   std::vector<NodeId> list_rejecting_stations(Direction direction) const;   // See Scheduler.
@@ -71,11 +75,13 @@ class CapacityModel {
                             Estimate estimate) const;
   void add_unplanned_contact(ContactGraph& graph, const StationHistory& history, Direction direction,
                              Estimate estimate) const;
-  void add_ground_network(ContactGraph& graph, Direction direction) const;
+  ContactGraph build_space_graph(Direction direction, Estimate estimate) const;
+  ContactGraph add_ground_network(ContactGraph graph, Direction direction) const;
 
   const ClusterConfig& cluster_;
   NodeId orbital_node_;
   std::vector<Pass> passes_;
+  SharedCapacity shared_capacity_;
   std::map<NodeId, StationHistory> stations_;
   WallTime now_;
   WallTime observation_start_ = WallTime::max();

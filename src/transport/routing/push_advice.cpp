@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "format/plan/relayed_contacts.h"
 #include "transport/routing/capacity_model.h"
 
 namespace obt {
@@ -34,7 +35,7 @@ class Advisor {
       : cluster_(cluster),
         plan_(plan),
         request_(request),
-        passes_(list_upcoming_passes(plan, request.node, request.now, kMaximumCandidatePassCount)) {}
+        passes_(list_reachable_passes(plan, request.node, request.now, kMaximumCandidatePassCount)) {}
 
   // The wait falls while no pass is open, so the best time is just before a pass or at an end of the window.
   std::vector<Candidate> list_candidates() const {
@@ -61,7 +62,7 @@ class Advisor {
  private:
   std::size_t count_required_passes() const {
     for (std::size_t count = kInitialEtaPassCount;; count *= 2) {
-      const std::vector<Pass> passes = list_upcoming_passes(plan_, request_.node, request_.now, count);
+      const std::vector<Pass> passes = list_reachable_passes(plan_, request_.node, request_.now, count);
       if (passes.size() < count ||
           compute_eta(request_.now, kEtaCapacityFactor * (request_.backlog_bytes + request_.payload_bytes),
                       count))
@@ -80,7 +81,8 @@ class Advisor {
   std::optional<WallTime> compute_eta(WallTime ready_time, double size_bytes, std::size_t pass_count) const {
     const std::unique_ptr<Scheduler> scheduler = create_scheduler(cluster_, request_.node);
     scheduler->set_plan(std::make_shared<ContactPlan>(
-        0, plan_.list_upcoming_pass_rows(request_.node, ready_time, pass_count)));
+        0, plan_.list_upcoming_pass_rows(request_.node, ready_time, pass_count),
+        RelayPlan{.relayed_contacts = list_relayed_contacts(plan_, request_.node, ready_time, pass_count)}));
     const TransferDemand demand{.size_bytes = request_.payload_bytes,
                                 .remaining_bytes = static_cast<std::uint64_t>(std::min(size_bytes, 0x1p63)),
                                 .file_bytes = request_.size_bytes};

@@ -71,9 +71,26 @@ std::optional<WallTime> convert_to_eta(WallTime origin, double seconds) {
 struct Curves {
   WallTime origin;
   double volume = 0;
-  DeliveryCurve expected;
+  DeliveryCurve expected;                     // On the node's own passes, as is the conservative curve.
+  std::optional<DeliveryCurve> shared;        // See CapacityModel::build_shared_graph().
   std::optional<DeliveryCurve> conservative;  // Computed for the first deadline.
+
+  // An admitted deadline gives the node precedence on its own passes.
+  double get_arrival_time(double offset, bool is_admitted) const {
+    const double time = (shared ? *shared : expected).get_arrival_time(offset);
+    return is_admitted ? std::min(time, expected.get_arrival_time(offset)) : time;
+  }
+  // Other sources can take relayed passes, so an admission does not count on them.
+  double get_expected_offset(double time, bool is_admitted) const {
+    const double offset = expected.get_arrived_volume(time);
+    return shared && !is_admitted ? std::max(offset, shared->get_arrived_volume(time)) : offset;
+  }
 };
+
+bool fits_budget(const std::optional<DeadlineBudget>& budget, double end_offset) {
+  return budget &&
+         end_offset <= (budget->is_admitted ? budget->expected_offset : budget->conservative_offset);
+}
 
 // `end_offset` is the queue offset at which the file and its predecessors are complete.
 DeadlineStatus evaluate_deadline(WallTime now, const TransferDemand& demand,
@@ -81,11 +98,11 @@ DeadlineStatus evaluate_deadline(WallTime now, const TransferDemand& demand,
                                  std::optional<WallTime> eta) {
   if (!demand.deadline) return DeadlineStatus::kNone;
   if (*demand.deadline < now) return DeadlineStatus::kLate;
-  // Not by the ETA, which includes time that may already have elapsed for the bytes that were sent.
-  if (demand.is_admitted)
-    return end_offset <= budget->expected_offset ? DeadlineStatus::kOnTrack : DeadlineStatus::kInfeasible;
-  const bool has_slack = end_offset <= budget->conservative_offset;
-  return has_slack && eta && eta <= demand.deadline ? DeadlineStatus::kOnTrack : DeadlineStatus::kInfeasible;
+  // An admission does not end by the ETA, which includes time that may already have elapsed for the sent
+  // bytes.
+  return fits_budget(budget, end_offset) && (demand.is_admitted || (eta && eta <= demand.deadline))
+             ? DeadlineStatus::kOnTrack
+             : DeadlineStatus::kInfeasible;
 }
 
 struct Request {
@@ -154,14 +171,15 @@ class ContactGraphScheduler final : public Scheduler {
                             std::span<const TransferDemand> demands) override {
     model_.advance_time(now);
     update_files(direction, demands);
-    if (demands.empty()) return {};
     Request request{now, direction, demands};
     for (const TransferDemand& demand : demands) {
       request.volume += static_cast<double>(demand.remaining_bytes);
       request.in_flight_volume += static_cast<double>(demand.in_flight_bytes);
     }
+    model_.set_backlog(direction, request.volume > request.in_flight_volume);
+    if (demands.empty()) return {};
     const ContactGraph graph = model_.build_graph(direction, Estimate::kExpected);
-    queues_[direction].curves = {now, request.volume, {graph, orbital_node_, direction, request.volume}};
+    queues_[direction].curves = compute_curves(now, direction, graph, request.volume);
     Schedule schedule{create_bookings(request, create_queue(request), find_slowest_backlog(graph))};
     if (direction == Direction::kPush)
       schedule.withheld_stations = select_withheld_stations(request, graph, schedule.bookings);
@@ -227,22 +245,29 @@ class ContactGraphScheduler final : public Scheduler {
     queues_[direction].order.clear_order();
   }
 
+  Curves compute_curves(WallTime now, Direction direction, const ContactGraph& expected_graph,
+                        double volume) const {
+    Curves curves{now, volume, {expected_graph, orbital_node_, direction, volume}};
+    if (const std::optional<ContactGraph> graph = model_.build_shared_graph(direction))
+      curves.shared.emplace(*graph, orbital_node_, direction, volume);
+    return curves;
+  }
+
   Evaluation evaluate_demand(WallTime now, Direction direction, const TransferDemand& demand) {
     auto& [shares, order, curves, plan_curve] = queues_[direction];
     const double volume = order.count_bytes() + static_cast<double>(demand.remaining_bytes);
     if (!curves || volume > curves->volume || std::chrono::abs(now - curves->origin) > kCurveLifetime) {
       model_.advance_time(now);
-      curves = {now,
-                2 * volume,
-                {model_.build_graph(direction, Estimate::kExpected), orbital_node_, direction, 2 * volume}};
+      curves = compute_curves(now, direction, model_.build_graph(direction, Estimate::kExpected), 2 * volume);
     }
     const std::optional<DeadlineBudget> budget =
         compute_budget(now, direction, demand, /*tolerance_bytes=*/0);
     const IncrementalOrder::Placement placement = order.find_placement(
         demand, shares.predict_finish_tag(demand.stream, demand.remaining_bytes), budget);
-    const std::optional<WallTime> eta = convert_to_eta(
-        curves->origin,
-        estimate_visibility_seconds(demand, curves->expected.get_arrival_time(placement.end_offset)));
+    const double arrival_time =
+        curves->get_arrival_time(placement.end_offset, fits_budget(budget, placement.end_offset));
+    const std::optional<WallTime> eta =
+        convert_to_eta(curves->origin, estimate_visibility_seconds(demand, arrival_time));
     const Booking booking{0, eta, evaluate_deadline(now, demand, budget, placement.end_offset, eta),
                           placement.rank};
     return {booking, placement, compute_slack_bytes(now, direction, booking, budget, placement.end_offset)};
@@ -259,7 +284,8 @@ class ContactGraphScheduler final : public Scheduler {
     const WallTime arrival_deadline = *demand.deadline - estimate_verification_time(demand);
     const Duration time_left = arrival_deadline - curves.origin;
     return DeadlineBudget{
-        arrival_deadline, curves.expected.get_arrived_volume(to_seconds(time_left)) + tolerance_bytes,
+        arrival_deadline,
+        curves.get_expected_offset(to_seconds(time_left), demand.is_admitted) + tolerance_bytes,
         compute_conservative_offset(*curves.conservative, direction, time_left), demand.is_admitted};
   }
 
@@ -302,7 +328,7 @@ class ContactGraphScheduler final : public Scheduler {
   // Bytes that have crossed the space link are assumed to wait in the backlog of `backhaul`, in send order.
   std::vector<Booking> create_bookings(const Request& request, const std::vector<QueueEntry>& queue,
                                        const GraphContact& backhaul) {
-    const DeliveryCurve& curve = queues_[request.direction].curves->expected;
+    const Curves& curves = *queues_[request.direction].curves;
     IncrementalOrder& order = queues_[request.direction].order;
     double later_sent_bytes = 0;
     for (const TransferDemand& demand : request.demands) later_sent_bytes += get_sent_volume(demand);
@@ -313,8 +339,16 @@ class ContactGraphScheduler final : public Scheduler {
     std::vector<Completion> completions(queue.size());
     std::vector<Booking> bookings;
     bookings.reserve(queue.size());
+    const auto send_order = compute_send_order(queue);
+    // An admitted transfer gives its precedence to those that go before it.
+    double admitted_offset = 0;
     double offset = 0;
-    for (const auto& [index, rank] : compute_send_order(queue)) {
+    for (const auto& [index, rank] : send_order) {
+      offset += queue[index].remaining_bytes;
+      if (fits_budget(queue[index].budget, offset)) admitted_offset = offset;
+    }
+    offset = 0;
+    for (const auto& [index, rank] : send_order) {
       const TransferDemand& demand = request.demands[index];
       Completion& completion = completions[index];
       if (queue[index].predecessor_index != kNoPredecessor)
@@ -325,13 +359,14 @@ class ContactGraphScheduler final : public Scheduler {
       // An empty file still needs a contact for its manifest.
       if (demand.size_bytes == 0) completion.end_offset = std::max(completion.end_offset, 1.0);
 
-      double arrival_time = curve.get_arrival_time(completion.end_offset);
+      const std::optional<DeadlineBudget>& budget = queue[index].budget;
+      double arrival_time =
+          curves.get_arrival_time(completion.end_offset, completion.end_offset <= admitted_offset);
       if (get_sent_volume(demand) > 0)
         arrival_time = std::max(arrival_time, (backhaul.backlog - later_sent_bytes) / backhaul.rate);
       completion.eta_seconds =
           std::max(completion.eta_seconds, estimate_visibility_seconds(demand, arrival_time));
       const std::optional<WallTime> eta = convert_to_eta(request.now, completion.eta_seconds);
-      const std::optional<DeadlineBudget>& budget = queue[index].budget;
       bookings.push_back(
           {index, eta, evaluate_deadline(request.now, demand, budget, completion.end_offset, eta), rank});
       order.append_file(demand, rank,

@@ -51,6 +51,8 @@ struct OpenContact {
   BitRate downlink;  // Measured rates; 0 if not yet known.
   BitRate uplink;
   double loss_fraction = 0;
+  bool is_relayed = false;
+  std::array<bool, 2> is_granted{true, true};  // By Direction. Otherwise other sources have the pass.
 };
 
 // What a station last told this node.
@@ -71,7 +73,7 @@ using StationOutages = std::map<NodeId, WallTime>;  // The expected end of each.
 class Scheduler {
  public:
   virtual ~Scheduler() = default;
-  virtual void set_plan(SharedPlan plan) = 0;
+  virtual void set_plan(SharedPlan plan) = 0;  // The node's part: see select_orbital_part().
   // Call it when a contact opens or closes, and periodically in between. The scheduler derates the plan by
   // the loss, lateness and rates that it observes here, and counts open contacts that the plan lacks.
   virtual void observe_contacts(WallTime now, const std::vector<OpenContact>& contacts) = 0;

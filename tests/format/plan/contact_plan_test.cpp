@@ -4,6 +4,7 @@
 
 #include "base/core/split_mix.h"
 #include "format/plan/pass.h"
+#include "format/plan/plan_encoding.h"
 
 namespace obt {
 namespace {

@@ -127,6 +127,49 @@ TEST_P(CompactCrosslinkTest, BriefDropOfTheRateDoesNotCostAnAdmittedDeadlineItsP
   EXPECT_EQ(metrics.missed_admitted_deadline_count, 0U);
 }
 
+TEST_P(CompactCrosslinkTest, EtaCountsRelayedPassesOfALoadedPlan) {
+  const NodeId source = add_chain(3, /*mbps=*/4).back();
+  add_pass(kStation, 1s, 5s);
+  add_pass(kOtherStation, 30s, 40s);
+  add_pass(kStation, 50s, 60s);
+  scenario.replacement_plans["next"] = scenario.plan;
+  scenario.plan.resize(1);
+  scenario.events = {{.time = 500ms, .action = kLoadPlan, .target = kArchive, .plan_file = "next"}};
+  add_transfer(source, 7s, 20s);
+  add_transfer(source, 3s, 20s, Direction::kPull).size_bytes = 3'000'000;
+  std::vector<Duration> etas;
+  options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
+    for (const std::size_t index : {0, 1}) {
+      if (context.get_time() != (index == 0 ? 25s : 45s)) continue;
+      const TransferId id = context.observation.transfers[index].reply->id;
+      etas.push_back(nodes.at(source).get_engine().get_catalog().find_status(id)->eta.value() -
+                     kSimulationEpoch);
+    }
+  };
+  const Report report = run_fleet();
+  for (const std::size_t index : {0, 1})
+    EXPECT_NEAR(to_seconds(etas.at(index)), to_seconds(get_visible_time(report, index)), 2) << index;
+}
+
+TEST_P(CompactCrosslinkTest, EtaStopsCountingOnADeadCrosslink) {
+  const NodeId source = add_chain(1).back();
+  scenario.crosslinks.clear();
+  for (Duration start = 1s; start < 100s; start += 2s) add_pass(kStation, start, start + 1500ms);
+  add_pass(kOtherStation, 105s, 115s);
+  scenario.plan.back().node = scenario.contacts.back().node = source;
+  add_transfer(source, 4s);
+  std::map<Duration, Duration> etas;
+  options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
+    if (context.get_time() != 1s && context.get_time() != 70s) return;
+    const TransferId id = context.observation.transfers[0].reply->id;
+    etas[context.get_time()] =
+        nodes.at(source).get_engine().get_catalog().find_status(id)->eta.value() - kSimulationEpoch;
+  };
+  const Duration visible_time = get_visible_time(run_fleet(), 0);
+  EXPECT_LT(etas.at(1s), 10s);
+  EXPECT_NEAR(to_seconds(etas.at(70s)), to_seconds(visible_time), 1.5);
+}
+
 struct SharedUplinkTest : SimulatedCrosslinkTest {
   // A neighbor's older pull could fill the whole pass.
   SharedUplinkTest() {

@@ -3,6 +3,7 @@
 
 #include "archive/recovery/messages.h"
 #include "format/manifest/hash_chain.h"
+#include "format/plan/plan_encoding.h"
 #include "roles/common/plan_document.h"
 #include "roles/node/hostile_fleet.h"
 

@@ -1,8 +1,11 @@
 // An orbital node adopts only the contacts that a gateway has signed for it.
 #include <gmock/gmock.h>
 
+#include "format/plan/plan_encoding.h"
 #include "format/plan/plan_version.h"
+#include "format/plan/relayed_contacts.h"
 #include "roles/common/plan_broadcast.h"
+#include "roles/common/plan_document.h"
 #include "roles/node/hostile_fleet.h"
 
 namespace obt {
@@ -23,9 +26,18 @@ ContactPlan create_plan(std::uint64_t version, double downlink_mbps = 30) {
   return {version, std::move(contacts)};
 }
 
-PlanDocument sign_as(NodeId signer, const ContactPlan& plan) {
-  return sign_plan(plan, std::array{kSatellite, kOtherSatellite}, signer,
+PartSignatures sign_as(NodeId signer, const ContactPlan& plan, NodeId node = kSatellite) {
+  return sign_part(select_orbital_part(plan, node), node, signer,
                    NodeKeyRing(create_seeded_key_set(signer, 1)));
+}
+
+PlanDocument create_part_document(const ContactPlan& plan, const PartSignatures& signatures) {
+  return {
+      .parts = {{kSatellite, {compute_plan_delta(select_orbital_part(plan, kSatellite), {}), signatures}}}};
+}
+
+PlanDocument create_beacon_document(const ContactPlan& plan, const PartSignatures& signatures) {
+  return create_contacts_document(plan, kSatellite, signatures);
 }
 
 class PlanSignatureTest : public testing::Test {
@@ -47,26 +59,38 @@ class PlanSignatureTest : public testing::Test {
 
   HostileFleet fleet{kStation};
   const ContactPlan plan = create_plan(kVersion);
-  const PlanDocument signatures = sign_as(kGateway, plan);
+  const PartSignatures signatures = sign_as(kGateway, plan);
 };
 
-TEST_F(PlanSignatureTest, RejectsAlteredContactsAndAcceptsTheOriginal) {
-  EXPECT_EQ(offer_document(select_orbital_document(create_plan(kVersion, 0), signatures, kSatellite)), 0);
-  EXPECT_EQ(offer_document(select_orbital_document({kVersion, {}}, signatures, kSatellite)), 0);
+// The parameter creates one of the two forms of a document.
+struct PlanFormTest : PlanSignatureTest, testing::WithParamInterface<decltype(&create_part_document)> {
+  std::uint64_t offer_plan(const ContactPlan& offered_plan, const PartSignatures& offered_signatures) {
+    return offer_document(GetParam()(offered_plan, offered_signatures));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, PlanFormTest, testing::Values(create_part_document, create_beacon_document));
+
+TEST_P(PlanFormTest, RejectsAlteredContactsAndAcceptsTheOriginal) {
+  EXPECT_EQ(offer_plan(create_plan(kVersion, 0), signatures), 0);
+  EXPECT_EQ(offer_plan({kVersion, {}}, signatures), 0);
   EXPECT_TRUE(has_problem("plan_rejected"));
-  EXPECT_EQ(offer_document(select_orbital_document(plan, signatures, kSatellite)), kVersion);
+  EXPECT_EQ(offer_plan(plan, signatures), kVersion);
   EXPECT_FALSE(has_problem("plan_rejected"));
 }
 
-TEST_F(PlanSignatureTest, RejectsAnotherVersionOrAnotherNodesPart) {
-  PlanDocument document = select_orbital_document(create_plan(kVersion + 1), signatures, kSatellite);
-  document.signatures.front().version = kVersion + 1;
-  EXPECT_EQ(offer_document(document), 0);
+TEST_P(PlanFormTest, RejectsAnotherVersionOrAnotherNodesPart) {
+  EXPECT_EQ(offer_plan(create_plan(kVersion + 1), signatures), 0);
+  const ContactPlan empty_plan(kVersion, {});
+  EXPECT_EQ(offer_plan(empty_plan, sign_as(kGateway, empty_plan, kOtherSatellite)), 0);
+}
 
-  document = select_orbital_document(plan, signatures, kOtherSatellite);
-  auto& by_node = document.signatures.front().by_orbital_node;
-  by_node[kSatellite] = by_node.at(kOtherSatellite);
-  EXPECT_EQ(offer_document(document), 0);
+TEST_P(PlanFormTest, RejectsAStationsSignature) { EXPECT_EQ(offer_plan(plan, sign_as(kStation, plan)), 0); }
+
+TEST_F(PlanSignatureTest, RejectsAlteredCrosslinks) {
+  const Crosslink crosslink{kSatellite, kOtherSatellite, kSimulationEpoch, kSimulationEpoch + 1h, {1000}};
+  const ContactPlan altered_plan(kVersion, plan.get_contacts(), {{crosslink}, /*is_loaded=*/true});
+  EXPECT_EQ(offer_document(create_part_document(altered_plan, signatures)), 0);
+  EXPECT_EQ(offer_document(create_part_document(altered_plan, sign_as(kGateway, altered_plan))), kVersion);
 }
 
 TEST_F(PlanSignatureTest, RejectsTheFormsOfEarlierReleases) {
@@ -74,12 +98,8 @@ TEST_F(PlanSignatureTest, RejectsTheFormsOfEarlierReleases) {
   EXPECT_EQ(offer_document({.encoded_plan = encode_plan(create_plan(1))}), 0);
 }
 
-TEST_F(PlanSignatureTest, RejectsAStationsSignature) {
-  EXPECT_EQ(offer_document(select_orbital_document(plan, sign_as(kStation, plan), kSatellite)), 0);
-}
-
 TEST_F(PlanSignatureTest, AssemblesChunksInAnyOrderAndRejectsInvalidOnes) {
-  const Bytes document = encode_tagged(select_orbital_document(plan, signatures, kSatellite));
+  const Bytes document = encode_tagged(create_beacon_document(plan, signatures));
   const auto middle = document.begin() + 100;
   for (const PlanChunk& chunk : {PlanChunk{kVersion, 7, UINT32_MAX, 0, {}}, PlanChunk{kVersion, 7, 2, 2, {}},
                                  PlanChunk{kVersion, 7, 2, 1, {middle, document.end()}},

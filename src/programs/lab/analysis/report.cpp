@@ -72,6 +72,7 @@ ReportJson format_rows(const Report& report) {
     rows.push_back({{"row", rows.size() + 1},
                     {"state", to_string(row.state)},
                     {"visible_s", format_time(row.visible_time)},
+                    {"eta_s", format_time(row.eta)},
                     {"path", row.path.empty() ? ReportJson() : ReportJson(row.path)},
                     {"sha256", format_hex(row.source_sha256)},
                     {"reason", row.reason}});

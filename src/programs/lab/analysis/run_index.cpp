@@ -48,6 +48,8 @@ RunIndex::RunIndex(const Scenario& run_scenario, const Observation& run_observat
     std::ranges::stable_sort(rows[index].files, {}, &ObservedFile::time);
     rows[index].outcome = determine_outcome(index);
     rows[index].outcome.source_sha256 = observation.transfers[index].source_sha256;
+    if (const std::optional<TransferStatus>& reply = observation.transfers[index].reply; reply && reply->eta)
+      rows[index].outcome.eta = *reply->eta - observation.origin;
   }
   for (const ObservedTraceEvent& event : observation.trace) trace.push_back(&event);
   std::ranges::stable_sort(trace, {}, &ObservedTraceEvent::time);

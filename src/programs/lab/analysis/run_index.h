@@ -17,6 +17,7 @@ struct RowOutcome {
   std::string path;
   std::string reason;  // From the final status.
   Sha256Digest source_sha256{};
+  std::optional<Duration> eta;  // In the reply to the submission.
 };
 
 struct NodeStatus {

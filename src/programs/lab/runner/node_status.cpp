@@ -37,6 +37,7 @@ TransferStatus parse_transfer_status(const Json& transfer) {
       .reason = {parse_reason_code(get_text("reason_code")), get_text("reason")},
       .custody_bytes = transfer.at("custody_bytes"),
       .deadline_status = parse_enum<DeadlineStatus, kDeadlineStatusNames>(get_text("deadline_status"))};
+  if (!transfer.at("eta").is_null()) status.eta = transfer.at("eta").get<WallTime>();
   if (!transfer.at("size_bytes").is_null()) {
     status.content = {.size_bytes = transfer.at("size_bytes"), .payload_bytes = transfer.at("payload_bytes")};
   }

@@ -174,7 +174,7 @@ void Workload::load_plan(const ScenarioEvent& event) {
   const auto contacts =
       create_plan_contacts(scenario_.replacement_plans.at(event.plan_file), clock_.get_origin().wall_time);
   ApiClient client = create_client(event.target);
-  retry_request([&] { return client.load_plan(contacts); });
+  retry_request([&] { return client.load_plan({0, contacts}); });
 }
 
 std::optional<Json> Workload::retry_request(const std::function<Json()>& send_request,

@@ -57,8 +57,7 @@ void SimulatedNode::start_process() {
          .trace = this,
          .use_ingest_threads = false,
          .catalog = {.database_path = catalog_file_.get_path(),
-                     .recent_count = context_.settings.recent_status_count.value_or(kRecentStatusCount)},
-         .crosslink_plan = create_crosslink_plan(context_.scenario, kSimulationEpoch)});
+                     .recent_count = context_.settings.recent_status_count.value_or(kRecentStatusCount)}});
   } catch (const Error&) {
     stop_process();
     throw;

@@ -8,12 +8,13 @@ namespace obt {
 namespace {
 
 // A plan can name only the stations of the cluster file.
-SharedPlan create_initial_plan(std::vector<ScenarioContact> contacts,
-                               const std::optional<StationAddition>& addition) {
+SharedPlan create_initial_plan(const Scenario& scenario, const std::optional<StationAddition>& addition) {
+  std::vector<ScenarioContact> contacts = scenario.plan;
   std::erase_if(contacts, [&](const ScenarioContact& contact) {
     return addition && contact.station == addition->station;
   });
-  return std::make_shared<ContactPlan>(0, create_plan_contacts(contacts, kSimulationEpoch));
+  return std::make_shared<ContactPlan>(0, create_plan_contacts(contacts, kSimulationEpoch),
+                                       RelayPlan{create_crosslink_plan(scenario, kSimulationEpoch)});
 }
 
 }  // namespace
@@ -22,7 +23,7 @@ SimulationContext::SimulationContext(const SimulationCase& simulation_case)
     : settings(simulation_case),
       scenario(expand_scenario(simulation_case)),
       cluster(create_cluster_config(scenario, "/")),
-      initial_plan(create_initial_plan(scenario.plan, simulation_case.station_addition)),
+      initial_plan(create_initial_plan(scenario, simulation_case.station_addition)),
       random(compute_split_mix(scenario.seed, 1)) {
   cluster.archive = {.store = "/archive"};  // Also for a scenario that names S3.
   observation.origin = kSimulationEpoch;

@@ -1,11 +1,13 @@
 #include "roles/gateway/pull/booking_estimator.h"
 
 #include "custody/ledger/storage_budget.h"
+#include "format/plan/relayed_contacts.h"
 
 namespace obt {
 namespace {
 
 constexpr std::int64_t kLongQueueLength = 64;
+constexpr std::size_t kEstimatedRowCount = 16'384;
 constexpr Duration kDelayPerEntry = 200us;
 
 }  // namespace
@@ -33,7 +35,8 @@ void BookingEstimator::estimate_bookings(NodeId orbital_node) {
                        source_status && source_status->deadline_status == DeadlineStatus::kOnTrack});
   }
   const std::unique_ptr<Scheduler> scheduler = create_scheduler(context_.cluster, orbital_node);
-  scheduler->set_plan(context_.plan);
+  scheduler->set_plan(std::make_shared<ContactPlan>(
+      select_orbital_part(*context_.plan, orbital_node, context_.get_wall_time(), kEstimatedRowCount)));
   for (const Booking& booking :
        scheduler->compute_schedule(context_.get_wall_time(), Direction::kPull, demands).bookings) {
     const CustodyEntry& entry = *ledger_.find_entry(demands[booking.demand_index].id);

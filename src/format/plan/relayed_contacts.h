@@ -1,0 +1,24 @@
+// The passes of other orbital nodes that a node can use over the planned crosslinks.
+#pragma once
+
+#include "format/plan/pass.h"
+
+namespace obt {
+
+// About the first `limit` rows that end after `time`, sorted by start. A row's `node` is the pass holder, and
+// its rates are those that the route allows if no other source competes. As in the relay protocol, the node
+// uses one route to each station, at most eight at once, and none to a station over which it has a pass of
+// its own.
+std::vector<Contact> list_relayed_contacts(const ContactPlan& plan, NodeId orbital_node, WallTime time,
+                                           std::size_t limit);
+
+// The node's own and relayed passes: about the first `limit` that end after `time`, sorted by start.
+std::vector<Pass> list_reachable_passes(const ContactPlan& plan, NodeId orbital_node, WallTime time,
+                                        std::size_t limit);
+
+// What the node needs: its own contacts and crosslinks, and its relayed contacts. Each of the three lists has
+// about row_limit rows at most, which end after `time`.
+ContactPlan select_orbital_part(const ContactPlan& plan, NodeId orbital_node, WallTime time = WallTime::min(),
+                                std::size_t row_limit = SIZE_MAX);
+
+}  // namespace obt

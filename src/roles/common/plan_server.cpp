@@ -1,0 +1,133 @@
+#include "roles/common/plan_server.h"
+
+#include "format/plan/plan_encoding.h"
+#include "format/plan/plan_limits.h"
+#include "format/plan/relayed_contacts.h"
+#include "format/plan/station_part.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kReservePartCount = 64;
+constexpr std::size_t kMaximumOrbitalPartsBytes = 2 * kMebibyte;  // Of the encoded parts of one reply.
+constexpr int kMaximumJobCountPerPeer = 2;                        // Its own part, and those that it forwards.
+
+// The rest holds relayed contacts and signatures.
+static_assert(kMaximumEncodedPlanBytes + 8 * kMebibyte <= kMaximumBundleBytes);
+static_assert(kReservePartCount < kMaximumRequestedPartCount);
+
+struct PlanReplyJob {
+  const NodeContext& context;  // A worker may use only `self` and `keys`.
+  SharedPlan plan;
+  PlanRequest request;
+  std::vector<NodeId> orbital_nodes;
+  PlanDocument reply;
+  Buffer encoded_reply;
+
+  void add_part(NodeId node, const ContactPlan& part) {
+    reply.parts[node].delta = compute_plan_delta(part, request.summaries[node]);
+  }
+
+  // A node whose part does not fit asks again.
+  void add_orbital_parts() {
+    std::size_t total_bytes = 0;
+    for (const NodeId node : orbital_nodes) {
+      const ContactPlan part = select_orbital_part(*plan, node);
+      total_bytes += encode_plan(part).size();
+      if (total_bytes > kMaximumOrbitalPartsBytes && !reply.parts.empty()) return;
+      add_part(node, part);
+      reply.parts[node].signatures = sign_part(part, node, context.self, context.keys);
+    }
+  }
+};
+
+}  // namespace
+
+void send_plan_document(CustodyAgent& agent, NodeId peer, const Buffer& document) {
+  if (agent.peers.is_open(peer)) agent.flows.get_flow(peer).send_document({DocumentType::kPlan, document});
+}
+
+void PlanServer::handle_request(NodeId peer, const PlanRequest& request) {
+  if (request.summaries.size() > kMaximumRequestedPartCount) {
+    throw Error(ErrorCode::kMalformedData, "the plan request names {} nodes; the limit is {}",
+                request.summaries.size(), kMaximumRequestedPartCount);
+  }
+  if (running_job_counts_[peer] == kMaximumJobCountPerPeer) return;
+  ++running_job_counts_[peer];
+  const auto job = std::make_shared<PlanReplyJob>(PlanReplyJob{context_, context_.plan, request});
+  const bool is_gateway = context_.is_gateway(peer);
+  const bool needs_own_part = request.summaries.contains(peer);
+  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
+    if (!is_gateway && (needs_own_part || request.summaries.contains(node)))
+      job->orbital_nodes.push_back(node);
+  }
+  context_.loop.submit_work(
+      WorkLane::kArchive,
+      [job, peer, is_gateway, needs_own_part, now = context_.get_wall_time()] {
+        if (is_gateway) {
+          job->add_part(peer, *job->plan);
+        } else if (needs_own_part) {
+          job->add_part(peer, select_station_part(*job->plan, peer));
+          job->orbital_nodes = sort_by_next_contact(job->orbital_nodes, *job->plan, peer, now);
+          job->orbital_nodes.resize(std::min(job->orbital_nodes.size(), kReservePartCount));
+        }
+        job->add_orbital_parts();
+        job->encoded_reply = Buffer::copy_from(encode_tagged(job->reply));
+      },
+      [this, job, peer](const std::optional<Error>& error) {
+        --running_job_counts_[peer];
+        if (error) {
+          ++agent_.context.counters.invalid_messages;
+        } else {
+          send_plan_document(agent_, peer, job->encoded_reply);
+        }
+      });
+}
+
+void PlanServer::offer_whole_plan(NodeId station, const PeerStatus& status) {
+  const std::uint64_t version = context_.plan->get_version();
+  if (!context_.is_station(station) || status.plan_version > version || version == 0 || !update_whole_plan())
+    return;
+  const bool lacks_plan = status.plan_version < version;
+  if (!lacks_plan && status.plan_signature_id.value_or(whole_plan_.signature_id) == whole_plan_.signature_id)
+    return;
+  const WholePlanOffer offer{whole_plan_.signature_id, status.plan_version, status.plan_signature_id};
+  if (std::exchange(last_offers_[station], offer) != offer)
+    send_plan_document(agent_, station, lacks_plan ? whole_plan_.document : whole_plan_.signatures_document);
+}
+
+// Ed25519 is deterministic, so the signatures keep their id across a restart, and need no record.
+bool PlanServer::update_whole_plan() {
+  const SigningInputs inputs{context_.plan->get_version(), context_.keys.get_generation(),
+                             context_.cluster.nodes.size()};
+  if (inputs == whole_plan_.inputs) return true;
+  if (std::exchange(is_signing_, true)) return false;
+  const auto result = std::make_shared<WholePlan>(WholePlan{inputs});
+  context_.loop.submit_work(
+      WorkLane::kArchive,
+      [result, plan = context_.plan, self = context_.self, &keys = context_.keys,
+       orbital_nodes = context_.cluster.list_nodes(Role::kOrbital)] {
+        PlanDocument document{.signatures = {sign_contacts(*plan, orbital_nodes, self, keys)}};
+        result->signature_id = document.signatures.front().compute_id();
+        result->signatures_document = Buffer::copy_from(encode_tagged(document));
+        document.encoded_plan = encode_plan({plan->get_version(), plan->get_contacts()});
+        result->document = Buffer::copy_from(encode_tagged(document));
+      },
+      [this, result](const std::optional<Error>& error) {
+        OBT_CHECK(!error);
+        is_signing_ = false;
+        whole_plan_ = std::move(*result);
+        announce_signatures();
+      });
+  return false;
+}
+
+void PlanServer::announce_signatures() {
+  for (const NodeId peer : agent_.peers.get_open_peers()) {
+    if (const PeerStatus* status = agent_.peers.find_status(peer);
+        status != nullptr && !status->uses_plan_requests)
+      agent_.router.send_message(peer, StatusRequest{});
+  }
+}
+
+}  // namespace obt

@@ -1,0 +1,46 @@
+// A gateway's answers to the plan requests of stations and other gateways.
+#pragma once
+
+#include "custody/ledger/custody_agent.h"
+#include "roles/common/plan_document.h"
+
+namespace obt {
+
+class PlanServer {
+ public:
+  explicit PlanServer(CustodyAgent& agent) : agent_(agent) {}
+
+  // A station that requests its own part also gets a reserve: those of the orbital nodes that it meets next.
+  void handle_request(NodeId peer, const PlanRequest& request);
+  void forget_peer(NodeId peer) { last_offers_.erase(peer); }
+
+  // A station of 0.4.0 requests nothing. It needs all contacts, and each gateway's signatures of them.
+  void offer_whole_plan(NodeId station, const PeerStatus& status);
+  void announce_signatures();  // Call it when the keys or the list of nodes have changed.
+
+ private:
+  // The plan's version, the key generation and the number of nodes.
+  using SigningInputs = std::tuple<std::uint64_t, std::uint64_t, std::size_t>;
+  struct WholePlan {
+    SigningInputs inputs;
+    std::uint64_t signature_id = 0;
+    Buffer document;
+    Buffer signatures_document;
+  };
+  // WholePlan::signature_id, and the plan_version and plan_signature_id that the station had reported.
+  using WholePlanOffer = std::tuple<std::uint64_t, std::uint64_t, std::optional<std::uint64_t>>;
+
+  bool update_whole_plan();  // Returns whether whole_plan_ is current.
+
+  CustodyAgent& agent_;
+  const NodeContext& context_ = agent_.context;
+  std::map<NodeId, int> running_job_counts_;  // By peer.
+  WholePlan whole_plan_;
+  bool is_signing_ = false;
+  std::map<NodeId, WholePlanOffer> last_offers_;  // In the current contact.
+};
+
+// Sends nothing unless the contact is open.
+void send_plan_document(CustodyAgent& agent, NodeId peer, const Buffer& document);
+
+}  // namespace obt
