@@ -8,13 +8,14 @@ namespace obt {
 namespace {
 
 constexpr Duration kMaximumReceiveDuration = 1ms;
-constexpr std::size_t kReceiveSlotCount = 16;
-constexpr std::size_t kReceiveSlotBytes = 64 * kKibibyte;  // The most that UDP_GRO coalesces.
 
 constexpr std::size_t kSufficientBufferBytes = kSocketBufferBytes / 4;
 constexpr std::uint64_t kMinimumAccumulationBytes = kKibibyte;
 constexpr std::uint64_t kMaximumAccumulationBytes = 2 * kMebibyte;
 constexpr BitRate kMinimumAccumulationRate{8'000'000};
+
+constexpr std::uint64_t kReceiveThreadBacklogBytes = 2 * kMaximumAccumulationBytes;
+constexpr std::uint64_t kReceiveThreadReadBytes = 256 * kKibibyte;  // In one call, which needs UDP_GRO.
 
 int read_buffer_bytes(int socket, int option) {
   int size_bytes = 0;
@@ -30,8 +31,7 @@ UdpSocket::UdpSocket(const SocketAddress& listen_address, const ClusterConfig& c
     : loop_(loop),
       socket_(socket(listen_address.get_family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
               "create a UDP socket"),
-      resolver_(cluster, self, listen_address.get_family(), loop),
-      receive_buffer_(Buffer::allocate(kReceiveSlotCount * kReceiveSlotBytes)) {
+      resolver_(cluster, self, listen_address.get_family(), loop) {
   configure_udp_socket(socket_.get());
   buffer_bytes_ =
       std::min(read_buffer_bytes(socket_.get(), SO_RCVBUF), read_buffer_bytes(socket_.get(), SO_SNDBUF));
@@ -55,6 +55,10 @@ void UdpSocket::send_datagrams(NodeId peer, ByteView batch, std::size_t datagram
   const SocketAddress* address = resolver_.find_address(peer);
   if (address == nullptr) return;
   recent_sent_bytes_ += batch.size();
+  if (send_thread_.should_queue_batch(loop_.get_time(), batch.size())) {
+    send_thread_.queue_batch({socket_.get(), *address, Buffer::copy_from(batch), datagram_size});
+    return flush_timer_.arm_after(0s);
+  }
   if (!send_segmented_batch(socket_.get(), *address, batch, datagram_size))
     report_send_error(peer, datagram_size, errno);
 }
@@ -80,7 +84,8 @@ Duration UdpSocket::receive_datagrams(const BatchHandler& handler) {
   const MonotonicTime now = loop_.get_time();
   const Duration interval = now - std::exchange(last_receive_time_, now);
   while (receive_messages(handler)) {
-    if (loop_.get_time() >= now + kMaximumReceiveDuration) return 0s;
+    // The receive thread may empty the socket, so the next call must not wait until it is readable.
+    if (loop_.get_time() >= now + kMaximumReceiveDuration) return receive_thread_.is_active() ? 1ns : 0ns;
   }
   return update_accumulation_time(now, interval, received_bytes_ - initial_bytes);
 }
@@ -98,32 +103,23 @@ Duration UdpSocket::update_accumulation_time(MonotonicTime now, Duration interva
 }
 
 bool UdpSocket::receive_messages(const BatchHandler& handler) {
-  std::array<mmsghdr, kReceiveSlotCount> messages{};
-  std::array<iovec, kReceiveSlotCount> vectors{};
-  std::array<sockaddr_in6, kReceiveSlotCount> sources{};
-  std::array<ControlBuffer, kReceiveSlotCount> controls;
-  for (std::size_t index = 0; index < kReceiveSlotCount; ++index) {
-    vectors[index] = {receive_buffer_.data() + index * kReceiveSlotBytes, kReceiveSlotBytes};
-    messages[index].msg_hdr = {.msg_name = &sources[index],
-                               .msg_namelen = sizeof(sockaddr_in6),
-                               .msg_iov = &vectors[index],
-                               .msg_iovlen = 1,
-                               .msg_control = &controls[index],
-                               .msg_controllen = sizeof(ControlBuffer)};
+  if (receive_thread_.is_active()) {
+    receive_thread_.take_messages(messages_);
+  } else {
+    messages_->read_socket(socket_.get());
   }
-  const int message_count = recvmmsg(socket_.get(), messages.data(), messages.size(), 0, nullptr);
-  for (int index = 0; index < message_count; ++index) {
-    mmsghdr& message = messages[index];
-    if (message.msg_len == 0) continue;
-    received_bytes_ += message.msg_len;
-    receive_delay_ = measure_receive_delay(message.msg_hdr);
-    const std::string_view source(reinterpret_cast<const char*>(&sources[index]),
-                                  message.msg_hdr.msg_namelen);
-    handler(std::hash<std::string_view>{}(source),
-            receive_buffer_.get_view().subspan(index * kReceiveSlotBytes, message.msg_len),
-            get_datagram_size(message.msg_hdr, message.msg_len));
+  const std::size_t read_bytes = messages_->count_bytes();
+  received_bytes_ += read_bytes;
+  backlog_bytes_ = messages_->is_full() ? backlog_bytes_ + read_bytes : 0;
+  if (backlog_bytes_ >= kReceiveThreadBacklogBytes && read_bytes >= kReceiveThreadReadBytes &&
+      !receive_thread_.is_active())
+    receive_thread_.start_reading();
+  for (std::size_t index = 0; index < messages_->get_count(); ++index) {
+    const ReceivedMessages::Message message = messages_->get_message(index);
+    receive_delay_ = message.receive_delay;
+    if (!message.batch.empty()) handler(message.source, message.batch, message.datagram_size);
   }
-  return std::cmp_equal(message_count, kReceiveSlotCount);
+  return messages_->is_full();
 }
 
 }  // namespace obt

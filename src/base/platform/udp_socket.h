@@ -1,9 +1,13 @@
 // A node's UDP socket, with segmentation offload in both directions.
+//
+// A second thread makes the system calls of a direction that is too fast for the loop's thread alone.
 #pragma once
 
 #include "base/core/datagram_socket.h"
 #include "base/platform/file_descriptor.h"
 #include "base/platform/peer_resolver.h"
+#include "base/platform/receive_thread.h"
+#include "base/platform/send_thread.h"
 
 namespace obt {
 
@@ -18,7 +22,8 @@ class UdpSocket final : public DatagramSocket {
 
   void send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) override;
   // Returns once the socket is empty, or after about 1 ms so that the loop can run its timers.
-  // The result is how long datagrams should then accumulate before the next call.
+  // The result is how long datagrams should then accumulate. Unless it is 0, call again after that time even
+  // if the socket is not readable.
   Duration receive_datagrams(const BatchHandler& handler);
   void handle_cluster_change() { resolver_.expire_addresses(); }
   Duration get_receive_delay() const override { return receive_delay_; }
@@ -34,7 +39,11 @@ class UdpSocket final : public DatagramSocket {
   EventLoop& loop_;
   FileDescriptor socket_;
   PeerResolver resolver_;
-  Buffer receive_buffer_;
+  std::unique_ptr<ReceivedMessages> messages_ = std::make_unique<ReceivedMessages>();
+  ReceiveThread receive_thread_{socket_.get()};
+  std::uint64_t backlog_bytes_ = 0;  // Received since the socket was last empty.
+  SendThread send_thread_;
+  Timer flush_timer_{loop_, [this] { send_thread_.flush_batches(); }};
   std::uint64_t received_bytes_ = 0;
   std::size_t buffer_bytes_ = 0;
   MonotonicTime last_receive_time_;

@@ -5,8 +5,9 @@
 namespace obt {
 namespace {
 
-// Beyond the credit that the node grants, so that only blind or misbehaving senders reach it.
-constexpr std::uint64_t kPendingBytesLimit = 512 * kMebibyte;
+// How far pending bytes may exceed the credit that the node grants. Only blind or misbehaving senders reach
+// it.
+constexpr std::uint64_t kPendingBytesMargin = 256 * kMebibyte;
 constexpr std::size_t kMaximumUnverifiedManifests = 65'536;
 constexpr std::size_t kTargetUnverifiedManifests = 1024;
 // These bound what peers can make a ground node allocate, while no orbital node can exclude another.
@@ -15,9 +16,9 @@ constexpr std::size_t kGuaranteedEntryCount = 4096;
 
 }  // namespace
 
-BundleReceiver::BundleReceiver(NodeContext& context, MessageRouter& router, Ledger& ledger,
-                               SignalSender& signals)
-    : context_(context), router_(router), ledger_(ledger), signals_(signals) {
+BundleReceiver::BundleReceiver(NodeContext& context, const LinkLayer& link, MessageRouter& router,
+                               Ledger& ledger, SignalSender& signals)
+    : context_(context), link_(link), router_(router), ledger_(ledger), signals_(signals) {
   router_.add_handler<StatusRequest>([this](const MessageOrigin& origin, const StatusRequest& request) {
     if (request.work_count == 0) return signals_.send_status(origin.node);
     unconfirmed_work_counts_[origin.node] = request.work_count;
@@ -88,8 +89,10 @@ void BundleReceiver::handle_fragment(NodeId peer, Fragment fragment) {
                                               : !entry->is_closed() &&
                                                     entry->descriptor.value_or(descriptor) == descriptor &&
                                                     are_tags_compatible(entry->payload_tag, tag);
-  const bool is_admitted = is_acceptable && context_.store.get_pending_bytes() < kPendingBytesLimit &&
-                           context_.policy->admit_fragment(peer, descriptor, range);
+  const bool is_admitted =
+      is_acceptable &&
+      context_.store.get_pending_bytes() < link_.get_receive_window_bytes() + kPendingBytesMargin &&
+      context_.policy->admit_fragment(peer, descriptor, range);
   entry = is_admitted ? ledger_.ensure_entry(descriptor.id, descriptor.orbital_node, descriptor.direction)
                       : nullptr;
   if (entry == nullptr) {

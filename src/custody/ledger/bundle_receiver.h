@@ -8,7 +8,8 @@ namespace obt {
 
 class BundleReceiver {
  public:
-  BundleReceiver(NodeContext& context, MessageRouter& router, Ledger& ledger, SignalSender& signals);
+  BundleReceiver(NodeContext& context, const LinkLayer& link, MessageRouter& router, Ledger& ledger,
+                 SignalSender& signals);
 
   void handle_bundle(NodeId peer, const Buffer& bundle);
   void handle_partial_bundle(NodeId peer, const PartialBundle& bundle);
@@ -38,6 +39,7 @@ class BundleReceiver {
   void accept_manifest(NodeId peer, const Manifest& manifest);
 
   NodeContext& context_;
+  const LinkLayer& link_;
   MessageRouter& router_;
   Ledger& ledger_;
   SignalSender& signals_;

@@ -25,7 +25,7 @@ class CustodyAgent final : private LinkClient {
   Ledger ledger{context};
   StorageBudget storage{context, ledger};
   SignalSender signals{context, *link, peers, router, ledger};
-  BundleReceiver receiver{context, router, ledger, signals};
+  BundleReceiver receiver{context, *link, router, ledger, signals};
   ClaimTracker claims{context, peers, ledger};
   ClaimAuditor auditor{context, peers, router, ledger, claims};
   FlowTable flows{context, *link, router, ledger};

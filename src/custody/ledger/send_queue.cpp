@@ -23,7 +23,7 @@ constexpr SendRank kFallbackRank{INT64_MAX};
 std::uint64_t compute_read_ahead_bytes(BitRate rate, Duration read_latency) {
   const std::uint64_t minimum_bytes =
       std::min(compute_capacity_bytes(rate, 150ms),
-               std::clamp(compute_capacity_bytes(rate, 40ms), 24 * kMebibyte, 48 * kMebibyte));
+               std::clamp(compute_capacity_bytes(rate, 40ms), 24 * kMebibyte, kMaximumReadAheadBytes));
   return std::clamp(compute_capacity_bytes(rate, std::min(2 * read_latency, kMaximumReadAheadTime)),
                     minimum_bytes, kMaximumReadAheadBytes);
 }

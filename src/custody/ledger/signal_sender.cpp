@@ -10,8 +10,6 @@ constexpr Duration kMinimumSignalInterval = 30ms;
 constexpr Duration kMaximumSignalInterval = 250ms;
 constexpr std::uint64_t kLinkBytesPerSignalByte = 1600;  // Signals take 0.06% of the link.
 constexpr std::uint64_t kLinkBytesPerBacklogByte = 2;    // A backlog of signals may take half of it.
-// Bounds the memory for fragments when the disk is slower than the links.
-constexpr std::uint64_t kMaximumPendingBytes = 256 * kMebibyte;
 constexpr std::size_t kMaximumPendingQueries = 32;
 
 // Names `holder` for the last holding of `signal`. Holdings with equal second copies share one item.
@@ -102,8 +100,9 @@ void SignalSender::add_holding(NodeId recipient, const TransferId& id, CustodySi
 }
 
 std::uint64_t SignalSender::compute_credit_units(NodeId peer) const {
+  // Bounds the memory for fragments when the disk is slower than the links.
   const std::uint64_t memory_bytes =
-      subtract_saturating(kMaximumPendingBytes, context_.store.get_pending_bytes());
+      subtract_saturating(link_.get_receive_window_bytes(), context_.store.get_pending_bytes());
   return std::min(memory_bytes, context_.policy->get_credit_bytes(peer)) / kLoadUnitBytes;
 }
 

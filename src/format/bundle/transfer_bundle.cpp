@@ -1,5 +1,6 @@
 #include "format/bundle/transfer_bundle.h"
 
+#include "format/bundle/bundle_format.h"
 #include "format/manifest/hash_chain.h"
 
 namespace obt {
@@ -9,6 +10,8 @@ namespace {
 constexpr std::uint64_t kPushService = 10;
 constexpr std::uint64_t kPullService = 11;
 constexpr std::uint64_t kFirstDocumentService = 12;
+
+constexpr std::size_t kEndMarkerBytes = 1;
 
 constexpr std::uint64_t kChainBlockType = 200;
 constexpr std::uint64_t kChainBlockNumber = 2;
@@ -134,10 +137,18 @@ EncodedBundle encode_document_bundle(const BundleAddress& address, const Documen
 }
 
 Buffer allocate_bundle_buffer(std::size_t size) {
-  constexpr std::size_t kTailBytes = 1;  // The bundle's end marker.
   if (size < kMinimumSegmentBytes) return Buffer::allocate(size);
-  const std::size_t padding = (kTailBytes - size) % kDirectIoAlignment;
+  const std::size_t padding = (kEndMarkerBytes - size) % kDirectIoAlignment;
   return Buffer::allocate_aligned(padding + size).get_slice(padding, size);
+}
+
+std::optional<std::size_t> find_fragment_bundle_size(ByteView prefix) try {
+  const auto [bundle, payload_range] = decode_bundle_head(prefix);
+  if (payload_range.size() > kMaximumFragmentBytes) return std::nullopt;
+  const std::size_t crc_bytes = get_crc_size(bundle.payload_crc_type);
+  return payload_range.end + (crc_bytes > 0 ? 1 + crc_bytes : 0) + kEndMarkerBytes;
+} catch (const Error&) {
+  return std::nullopt;
 }
 
 std::variant<Fragment, Document> decode_transfer_bundle(const Buffer& bundle) {

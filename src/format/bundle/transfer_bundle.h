@@ -33,6 +33,9 @@ EncodedBundle encode_fragment_bundle(const BundleAddress& address, const Fragmen
 EncodedBundle encode_document_bundle(const BundleAddress& address, const Document& document);
 // Memory to receive a bundle in. The data of a fragment without a payload CRC is then aligned for direct I/O.
 Buffer allocate_bundle_buffer(std::size_t size);
+// The size that a bundle's head announces. nullopt if `prefix` lacks part of the head, if the head is
+// malformed, or if the payload is larger than a fragment.
+std::optional<std::size_t> find_fragment_bundle_size(ByteView prefix);
 // The result shares the memory of `bundle`. Checks CRCs, and a fragment's descriptor, alignment and bounds.
 // Throws kMalformedData.
 std::variant<Fragment, Document> decode_transfer_bundle(const Buffer& bundle);

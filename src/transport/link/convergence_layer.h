@@ -6,6 +6,7 @@
 #pragma once
 
 #include "transport/link/link_layer.h"
+#include "transport/link/receive_window.h"
 
 namespace obt {
 
@@ -27,6 +28,9 @@ struct PathEstimate {
   BitRate peer_send_rate;                          // As planned or announced; 0 if it is unknown.
   Duration minimum_round_trip_time{};
   bool is_peer_blind = false;  // Its last packet was sent blind.
+  // For the bundles that have no outcome: what the peer has announced, and the most that this node has.
+  std::uint64_t send_window_bytes = kDefaultWindowBytes;
+  std::uint64_t receive_window_bytes = kDefaultWindowBytes;
 
   // Until the planned end. Unlimited if there is none, or if the contact has outlasted it.
   Duration get_remaining_duration(MonotonicTime now) const {

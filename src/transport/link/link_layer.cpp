@@ -1,6 +1,7 @@
 // Passes the engine's calls to the link thread of each peer.
 #include "transport/link/link_layer.h"
 
+#include "transport/link/receive_window.h"
 #include "transport/link/session/aes_gcm.h"
 #include "transport/link/session/datagram_batch.h"
 #include "transport/link/threads/shard_runner.h"
@@ -25,6 +26,7 @@ class ThreadedLinkLayer final : public LinkLayer {
 
   void set_plan(SharedPlan plan) override {
     const SharedWindows windows = std::make_shared<PlannedWindows>(*plan, self_);
+    receive_window_bytes_ = compute_receive_window_bytes(windows->get_peak_receive_rate());
     for (std::size_t index = 0; index < runners_.size(); ++index)
       calls_[index].add_callback([&runner = runners_[index], windows] { runner.set_windows(windows); });
   }
@@ -39,6 +41,8 @@ class ThreadedLinkLayer final : public LinkLayer {
   }
 
   void set_inhibited(bool is_inhibited) override { engine_.is_inhibited = is_inhibited; }
+
+  std::uint64_t get_receive_window_bytes() const override { return receive_window_bytes_; }
 
   void request_contact(NodeId peer, MonotonicTime end_time) override {
     post_call(peer, [=](ShardRunner& runner) { runner.get_shard().request_contact(peer, end_time); });
@@ -135,6 +139,7 @@ class ThreadedLinkLayer final : public LinkLayer {
   }
 
   NodeId self_;
+  std::uint64_t receive_window_bytes_ = kDefaultWindowBytes;
   LinkThreads& threads_;
   BundleSupplier supplier_;
   EngineHandle engine_;

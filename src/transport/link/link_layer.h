@@ -143,6 +143,8 @@ class LinkLayer : public ContactControl {
   virtual void set_pass_demand(const PassDemand& demand) = 0;
   // Takes effect at once: no further datagram is sent on a space link. The node still receives.
   virtual void set_inhibited(bool is_inhibited) = 0;
+  // What the fastest link of the plan needs to have under way to this node.
+  virtual std::uint64_t get_receive_window_bytes() const = 0;
 };
 
 struct LinkEnvironment {

@@ -17,15 +17,13 @@ bool can_extend_batch(std::span<const DelayLine::Datagram> batch, std::size_t si
 }  // namespace
 
 void DelayLine::push_datagram(Duration release_time, ByteView bytes) {
-  if (chunks_.empty() || chunks_.back().used_bytes + bytes.size() > kChunkBytes) {
-    if (pool_.empty()) pool_.push_back(Buffer::allocate(kChunkBytes));
-    chunks_.push_back({std::move(pool_.back())});
-    pool_.pop_back();
-  }
+  if (chunks_.empty() || chunks_.back().used_bytes + bytes.size() > kChunkBytes)
+    chunks_.push_back({Buffer::allocate(kChunkBytes)});
   Chunk& chunk = chunks_.back();
   const MutableByteView copy = chunk.storage.get_view().subspan(chunk.used_bytes, bytes.size());
   std::copy(bytes.begin(), bytes.end(), copy.begin());
   chunk.used_bytes += bytes.size();
+  prefetch_bytes({copy.data() + copy.size(), std::min(copy.size(), kChunkBytes - chunk.used_bytes)});
   ++chunk.datagram_count;
   datagrams_.push_back({release_time, copy});
 }
@@ -40,12 +38,11 @@ void DelayLine::release_datagrams(Duration now, const BatchHandler& handle_batch
       batch[count++] = datagrams_.front();
       datagrams_.pop_front();
     }
-    handle_batch({batch.data(), count});
+    const std::uint8_t* begin = batch.front().bytes.data();
+    const std::uint8_t* end = batch[count - 1].bytes.data() + batch[count - 1].bytes.size();
+    handle_batch({batch.data(), count}, chunk.storage.get_slice(begin - chunk.storage.data(), end - begin));
     chunk.datagram_count -= count;
-    if (chunk.datagram_count == 0) {
-      pool_.push_back(std::move(chunk.storage));
-      chunks_.pop_front();
-    }
+    if (chunk.datagram_count == 0) chunks_.pop_front();
   }
 }
 

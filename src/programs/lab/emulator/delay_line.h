@@ -9,19 +9,14 @@
 
 namespace obt {
 
-// Storage that the delay lines of one thread reuse, because first touching memory costs more than copying.
-using ChunkPool = std::vector<Buffer>;
-
 class DelayLine {
  public:
   struct Datagram {
     Duration release_time;
     ByteView bytes;
   };
-  // The datagrams are contiguous in memory and fit one UDP_SEGMENT send.
-  using BatchHandler = std::function<void(std::span<const Datagram>)>;
-
-  explicit DelayLine(ChunkPool& pool) : pool_(pool) {}
+  // `bytes` holds the datagrams, which fit one UDP_SEGMENT send.
+  using BatchHandler = std::function<void(std::span<const Datagram> datagrams, const Buffer& bytes)>;
 
   void push_datagram(Duration release_time, ByteView bytes);
   void release_datagrams(Duration now, const BatchHandler& handle_batch);
@@ -35,7 +30,6 @@ class DelayLine {
     std::size_t datagram_count = 0;
   };
 
-  ChunkPool& pool_;
   std::deque<Chunk> chunks_;
   std::deque<Datagram> datagrams_;
 };

@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "base/platform/send_thread.h"
 #include "programs/lab/emulator/delay_line.h"
 #include "programs/lab/emulator/packet_capture.h"
 
@@ -95,6 +96,8 @@ class Emulator::Worker {
 
   const EmulatorStatistics& join_thread() {
     thread_.join();
+    statistics_.delivered_count -= send_thread_.get_failed_datagram_count();
+    statistics_.overrun_count += send_thread_.get_failed_datagram_count();
     return statistics_;
   }
 
@@ -167,7 +170,7 @@ class Emulator::Worker {
   void transmit_datagram(Channel& channel, const Route& route, Duration time, ByteView datagram) {
     const std::optional<Duration> arrival_time = channel.transmit_datagram(time, datagram.size());
     if (!arrival_time) return;
-    const auto [entry, is_new] = lines_.try_emplace(route, chunk_pool_);
+    const auto [entry, is_new] = lines_.try_emplace(route);
     entry->second.push_datagram(*arrival_time, datagram);
     if (is_new) release_schedule_.emplace(*arrival_time + kBatchingDelay, route);
   }
@@ -178,30 +181,35 @@ class Emulator::Worker {
     while (!release_schedule_.empty() && release_schedule_.begin()->first <= now) {
       const Route route = release_schedule_.extract(release_schedule_.begin()).mapped();
       DelayLine& line = lines_.at(route);
-      line.release_datagrams(now, [&](auto batch) { forward_batch(route, batch); });
+      line.release_datagrams(now,
+                             [&](auto batch, const Buffer& bytes) { forward_batch(route, batch, bytes); });
       if (line.empty()) {
         lines_.erase(route);
       } else {
         release_schedule_.emplace(line.get_next_release_time() + kBatchingDelay, route);
       }
     }
+    send_thread_.flush_batches();
     return release_schedule_.empty() ? kUnlimitedDuration : release_schedule_.begin()->first;
   }
 
-  void forward_batch(const Route& route, std::span<const DelayLine::Datagram> batch) {
-    if (!route.needs_ingress) return deliver_batch(*route.sender, *route.receiver, batch);
+  void forward_batch(const Route& route, std::span<const DelayLine::Datagram> batch,
+                     const Buffer& batch_bytes) {
+    if (!route.needs_ingress) return deliver_batch(*route.sender, *route.receiver, batch, batch_bytes);
     for (const auto& [time, bytes] : batch) {
       transmit_datagram(*route.receiver->config.ingress, {route.sender, route.receiver, false}, time, bytes);
     }
   }
 
   void deliver_batch(ProxyEndpoint& sender, ProxyEndpoint& receiver,
-                     std::span<const DelayLine::Datagram> batch) {
+                     std::span<const DelayLine::Datagram> batch, const Buffer& bytes) {
     const SocketAddress destination = receiver.get_address();
     if (destination.size == 0) return;
     const Duration now = network_.get_time();
-    const ByteView bytes(batch.front().bytes.data(), batch.back().bytes.data() + batch.back().bytes.size());
-    if (!sender.get_port().send_batch(destination, bytes, batch.front().bytes.size())) {
+    const std::size_t datagram_size = batch.front().bytes.size();
+    if (send_thread_.should_queue_batch(std::chrono::steady_clock::now(), bytes.size())) {
+      send_thread_.queue_batch({sender.get_port().get_descriptor(), destination, bytes, datagram_size});
+    } else if (!sender.get_port().send_batch(destination, bytes.get_view(), datagram_size)) {
       statistics_.overrun_count += batch.size();
       return;
     }
@@ -220,7 +228,7 @@ class Emulator::Worker {
   Network& network_;
   FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC), "create an epoll instance"};
   std::array<std::uint8_t, 64 * kKibibyte> receive_buffer_;
-  ChunkPool chunk_pool_;
+  SendThread send_thread_;
   std::map<Route, DelayLine> lines_;                 // None is empty.
   std::multimap<Duration, Route> release_schedule_;  // One entry for each line.
   EmulatorStatistics statistics_;

@@ -103,7 +103,7 @@ std::uint64_t compute_compact_fragment_bytes(MonotonicTime now, const PathEstima
       size, std::max(kEfficientFragmentBytes, compute_capacity_bytes(path.send_rate, longest_duration)));
   // A fragment of n symbols is outstanding for about 2 + log(n) / log(1 / loss) repair rounds.
   const double round_limit =
-      kMaximumOutstandingBytes /
+      path.send_window_bytes /
       (1.0 + compute_capacity_bytes(path.send_rate, path.round_trip_time + path.report_interval));
   if (can_peer_report_losses(path))
     size = std::min<double>(size, path.maximum_segment_bytes * std::pow(path.loss_fraction, 2 - round_limit));

@@ -108,7 +108,7 @@ std::size_t RepairEncoder::write_segment(MutableByteView segment) {
   if (segments_.empty()) return 0;
   const Bytes next = std::move(segments_.front());
   segments_.pop_front();
-  std::ranges::copy(next, segment.begin());
+  std::copy_n(next.data(), next.size(), segment.data());
   return next.size();
 }
 

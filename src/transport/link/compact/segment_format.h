@@ -8,10 +8,14 @@ namespace obt {
 inline constexpr std::size_t kSegmentHeaderBytes = 3;
 inline constexpr int kSymbolIndexBits = 22;
 inline constexpr std::uint64_t kSymbolIndexModulus = std::uint64_t{1} << kSymbolIndexBits;
-inline constexpr std::uint64_t kMaximumSymbolSpan = 1 << 19;  // From the oldest open symbol to the newest.
-inline constexpr std::size_t kMaximumOutstandingBytes = 256 * kMebibyte;
 inline constexpr std::uint32_t kRepairRowModulus = 256;
 inline constexpr std::uint32_t kRepairBlockIdModulus = kSymbolIndexModulus / kRepairRowModulus;
+
+// The most symbols from the oldest open one to the newest. Truncated indexes are ambiguous from half of
+// kSymbolIndexModulus on.
+constexpr std::uint64_t compute_symbol_span(std::uint64_t window_bytes) {
+  return std::min(window_bytes / 512, kSymbolIndexModulus * 3 / 8);
+}
 
 // The top two bits of a segment.
 enum class SegmentKind : std::uint8_t {

@@ -20,9 +20,10 @@ constexpr Duration kIdleDelay = 5ms;  // A shorter gap between bundles is not th
 constexpr Duration kBlindRetentionDuration = 150ms;
 constexpr std::size_t kBlindRetentionBytes = 12 * kMebibyte;
 constexpr std::uint64_t kMaximumDetachedRunLength = 256;  // Copying a longer lost run would free no memory.
-constexpr std::uint64_t kDuplicationDistance = kMaximumSymbolSpan / 4;
 constexpr std::uint64_t kFloorAnnouncementStep = 512;
 constexpr int kFinalFloorAnnouncementCount = 3;
+// Above it, coding takes more CPU time than sending does, and would delay the data that it is to speed up.
+constexpr BitRate kMaximumOptionalCodingRate = BitRate::from_mbps(5000);
 constexpr double kReportLinkShare = 0.7;
 constexpr double kReportHeaderBitsPerSecond = 5000;
 
@@ -90,8 +91,9 @@ std::optional<SymbolSender::CodingPolicy> SymbolSender::update_continuous_coding
       now >= *path_.planned_end_time - repair_delay * 5 / 4 &&
       compute_capacity_bytes(path_.send_rate, repair_delay) >= kMinimumFinalCodingBytes;
   const bool shortens_reports = uses_erasure_coding_ && !can_peer_report_losses(path_);
-  if ((!shortens_reports && !is_contact_ending && !is_backlog_ending(repair_delay)) ||
-      path_.loss_fraction < kNegligibleLossFraction) {
+  const bool saves_round_trip =
+      path_.send_rate <= kMaximumOptionalCodingRate && (is_contact_ending || is_backlog_ending(repair_delay));
+  if ((!shortens_reports && !saves_round_trip) || path_.loss_fraction < kNegligibleLossFraction) {
     is_coding_ = false;
     return std::nullopt;
   }
@@ -143,6 +145,7 @@ std::size_t SymbolSender::write_idle_repair(MonotonicTime now, MutableByteView s
   const double loss_fraction =
       std::max(path_.loss_fraction, path_.has_feedback ? 0 : kMinimumBlindLossFraction);
   if (!uses_erasure_coding_ || loss_fraction < kNegligibleLossFraction) return 0;
+  if (path_.has_feedback && path_.send_rate > kMaximumOptionalCodingRate) return 0;
   if (now < new_symbol_time_ + kIdleDelay) {
     repairs_.discard_segments();
     poll_time_ = new_symbol_time_ + kIdleDelay;
@@ -197,8 +200,9 @@ void SymbolSender::queue_retransmission(std::uint64_t index, std::uint64_t lost_
   lost_symbols_.push(index);
   if (lost_run_length > kMaximumDetachedRunLength) return;
   stream_.detach_symbol(index);
-  // An old symbol would soon stop the stream at kMaximumSymbolSpan, so each further loss doubles its copies.
-  if (uses_erasure_coding_ && stream_.get_end_symbol_index() - index > kDuplicationDistance)
+  // An old symbol would soon stop the stream at the symbol span, so each further loss doubles its copies.
+  if (uses_erasure_coding_ &&
+      stream_.get_end_symbol_index() - index > compute_symbol_span(path_.send_window_bytes) / 4)
     lost_symbols_.push(index);
 }
 

@@ -39,7 +39,7 @@ const EncodedBundle* SymbolStream::find_or_take_bundle(std::uint64_t index) {
     const Duration round_trip_time = std::min(path.round_trip_time, 3 * path.minimum_round_trip_time);
     const std::uint64_t round_trip_bytes =
         compute_capacity_bytes(path.send_rate, round_trip_time + path.report_interval);
-    if (outstanding_bytes_ >= kMaximumOutstandingBytes ||
+    if (outstanding_bytes_ >= path.send_window_bytes ||
         held_bytes_ >= std::max(kHeldBytesLimit, round_trip_bytes * 3 / 2))
       return nullptr;
     std::optional<OutboundBundle> outbound = host_.take_bundle();
@@ -93,7 +93,8 @@ std::size_t SymbolStream::choose_symbol_bytes(const EncodedBundle& bundle, std::
 }
 
 std::optional<std::uint64_t> SymbolStream::write_new_symbol(MutableByteView payload) {
-  if (symbols_.size() == kMaximumSymbolSpan) return std::nullopt;
+  if (symbols_.size() >= compute_symbol_span(host_.get_path_estimate().send_window_bytes))
+    return std::nullopt;
   const EncodedBundle* next_bundle = find_or_take_bundle(write_position_.bundle_index);
   if (next_bundle == nullptr) return std::nullopt;
   const Symbol symbol =
@@ -111,7 +112,7 @@ std::optional<std::uint64_t> SymbolStream::write_new_symbol(MutableByteView payl
 void SymbolStream::rewrite_symbol(std::uint64_t index, MutableByteView payload) {
   const Symbol& symbol = symbols_[index - first_symbol_index_];
   if (symbol.copy_index) {
-    std::ranges::copy(copies_[*symbol.copy_index], payload.begin());
+    std::copy_n(copies_[*symbol.copy_index].data(), symbol.size, payload.data());
     return;
   }
   Position position = symbol.start;

@@ -23,14 +23,14 @@ class Pacer {
   Pacer(MonotonicTime now, std::size_t socket_buffer_bytes)
       : update_time_(now),
         batch_deadline_(now),
-        burst_bytes_(std::clamp<double>(0.4 * socket_buffer_bytes, 1.5 * kMebibyte, 3 * kMebibyte)),
-        batch_bytes_(std::min(0.9 * socket_buffer_bytes, burst_bytes_ / 2)) {}
+        socket_buffer_bytes_(socket_buffer_bytes),
+        batch_bytes_(std::min(0.9 * socket_buffer_bytes, compute_burst_bytes() / 2)) {}
 
   void add_credit(MonotonicTime now, const PacingPolicy& policy) {
     bytes_per_second_ = static_cast<double>(policy.rate.bits_per_second) / 8;
     const double unlimited_credit_bytes = credit_bytes_ + bytes_per_second_ * to_seconds(now - update_time_);
-    credit_bytes_ = std::min(
-        {unlimited_credit_bytes, bytes_per_second_ * to_seconds(policy.burst_duration), burst_bytes_});
+    credit_bytes_ = std::min({unlimited_credit_bytes, bytes_per_second_ * to_seconds(policy.burst_duration),
+                              compute_burst_bytes()});
     unused_bytes_ += unlimited_credit_bytes - credit_bytes_;
     update_time_ = now;
     batch_deadline_ = now + policy.batch_interval;
@@ -50,11 +50,17 @@ class Pacer {
   }
 
  private:
+  // Well below a receiver's socket buffer, and enough for a short stall of a link faster than 3 Gbit/s.
+  double compute_burst_bytes() const {
+    return std::clamp<double>(0.4 * socket_buffer_bytes_, 1.5 * kMebibyte,
+                              std::max<double>(3 * kMebibyte, bytes_per_second_ * to_seconds(8ms)));
+  }
+
   MonotonicTime update_time_;
   MonotonicTime batch_deadline_;
-  double burst_bytes_;  // Well below a receiver's socket buffer.
-  double batch_bytes_;
+  double socket_buffer_bytes_;
   double bytes_per_second_ = 1;
+  double batch_bytes_;
   double credit_bytes_ = 0;
   double unused_bytes_ = 0;
 };

@@ -29,6 +29,7 @@ PlannedWindows::PlannedWindows(const ContactPlan& plan, NodeId self) {
       PlannedWindow window{pass.start, pass.end, row.downlink, row.uplink};
       if (!is_orbital) std::swap(window.send_rate, window.receive_rate);
       if (window.send_rate > BitRate{}) send_rates.push_back(window.send_rate);
+      peak_receive_rate_ = std::max(peak_receive_rate_, window.receive_rate);
       rows_by_peer_[is_orbital ? pass.station : pass.node].push_back({row.start, window});
     }
   }

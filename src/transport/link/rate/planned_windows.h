@@ -33,6 +33,7 @@ class PlannedWindows {
   WallTime get_plan_end() const { return spans_.empty() ? WallTime::min() : spans_.back().latest_end; }
   // The median over this node's rows, for a contact that the plan does not have. 0 if there are no rows.
   BitRate get_typical_send_rate() const { return typical_send_rate_; }
+  BitRate get_peak_receive_rate() const { return peak_receive_rate_; }
 
  private:
   struct Row {
@@ -52,6 +53,7 @@ class PlannedWindows {
   std::vector<Span> spans_;                          // One for each window, sorted by start.
   std::map<NodeId, std::vector<Row>> rows_by_peer_;  // Sorted by start.
   BitRate typical_send_rate_;
+  BitRate peak_receive_rate_;
 };
 
 using SharedWindows = std::shared_ptr<const PlannedWindows>;

@@ -50,11 +50,13 @@ std::optional<ByteView> Aes256Gcm::decrypt_message(std::uint64_t nonce, ByteView
   const std::size_t size = message.size() - kTagBytes;
   OBT_CHECK(size <= output.size());
   gcm_context_data context;
-  std::array<std::uint8_t, kTagBytes> tag{};
+  // Padded for crypto_verify_16(), which is several times faster than sodium_memcmp().
+  std::array<std::uint8_t, crypto_verify_16_BYTES> tag{}, expected_tag{};
+  std::copy_n(message.data() + size, kTagBytes, expected_tag.data());
   get_manager().gcm256_dec(expanded_key_.get(), &context, output.data(), message.data(), size,
                            encode_nonce(nonce).data(), associated_data.data(), associated_data.size(),
-                           tag.data(), tag.size());
-  if (sodium_memcmp(tag.data(), message.data() + size, tag.size()) != 0) return std::nullopt;
+                           tag.data(), kTagBytes);
+  if (crypto_verify_16(tag.data(), expected_tag.data()) != 0) return std::nullopt;
   return output.first(size);
 }
 

@@ -47,6 +47,8 @@ class Connection {
   void set_permanent() { is_permanent_ = true; }  // Keeps it open, but lets it become dormant.
   // While it is muted, it takes no bundles and discards its feedback.
   void set_muted(bool is_muted) { is_muted_ = is_muted; }
+  void set_send_window(std::uint64_t size_bytes) { path_.send_window_bytes = size_bytes; }
+  void set_receive_window(std::uint64_t size_bytes) { path_.receive_window_bytes = size_bytes; }
   void set_rate_limit(std::optional<BitRate> limit) { rate_controller_.set_rate_limit(limit); }
   void restore_expected_rate(MonotonicTime now) { rate_controller_.restore_expected_rate(now); }
   bool has_queue() const { return rate_controller_.has_queue(); }

@@ -42,6 +42,9 @@ void EncryptedShard::handle_datagrams(SourceAddress source, ByteView batch, std:
   const MonotonicTime now = environment_.loop.get_time();
   PeerLink* previous_link = nullptr;
   visit_datagrams(batch, datagram_size, [&](ByteView datagram) {
+    // The receive thread may have left the batch in another core's cache.
+    const ByteView rest(datagram.end(), batch.end());
+    prefetch_bytes(rest.first(std::min(rest.size(), datagram_size)));
     PeerLink* link = handle_datagram(now, source, datagram);
     if (link == nullptr || link == previous_link) return;
     if (previous_link != nullptr) previous_link->handle_batch_end();
@@ -52,6 +55,8 @@ void EncryptedShard::handle_datagrams(SourceAddress source, ByteView batch, std:
 
 void EncryptedShard::set_windows(SharedWindows windows) {
   context_.windows = std::move(windows);
+  context_.receive_window_bytes = std::max(
+      context_.receive_window_bytes, compute_receive_window_bytes(context_.windows->get_peak_receive_rate()));
   window_timer_.arm_after(0s);
 }
 
@@ -128,11 +133,12 @@ PeerLink* EncryptedShard::handle_packet(MonotonicTime now, SourceAddress source,
                                         ByteView datagram) {
   std::vector<LinkCandidate>& candidates = context_.links_by_hint[header.sender_hint];
   const auto likeliest = std::ranges::find(candidates, source, &LinkCandidate::source);
-  if (likeliest != candidates.end()) std::swap(*likeliest, candidates.front());
+  if (likeliest != candidates.end() && likeliest != candidates.begin())
+    std::swap(*likeliest, candidates.front());
   for (LinkCandidate& candidate : candidates) {
     if (!candidate.link->handle_packet(now, header, datagram)) continue;
     candidate.source = source;
-    std::swap(candidate, candidates.front());
+    if (&candidate != &candidates.front()) std::swap(candidate, candidates.front());
     return candidates.front().link;
   }
   if (has_crosslinks()) {

@@ -31,26 +31,6 @@ std::optional<BeaconPrefix> parse_beacon_prefix(ByteView datagram) {
   return BeaconPrefix{datagram[0] & 0xF, Decoder(datagram.subspan(1)).read_value<NodeId>()};
 }
 
-void write_short_header(const ShortHeader& header, MutableByteView datagram) {
-  datagram[0] = static_cast<unsigned>(header.kind) * kSenderHintCount + header.sender_hint;
-  datagram[1] = header.truncated_packet_number >> 16;
-  datagram[2] = header.truncated_packet_number >> 8;
-  datagram[3] = header.truncated_packet_number;
-}
-
-std::optional<ShortHeader> parse_short_header(ByteView datagram) {
-  if (datagram.size() <= kPacketOverheadBytes || datagram[0] < kSenderHintCount) return std::nullopt;
-  return ShortHeader{static_cast<PacketKind>(datagram[0] / kSenderHintCount),
-                     static_cast<std::uint8_t>(datagram[0] % kSenderHintCount),
-                     static_cast<std::uint32_t>(datagram[1] << 16 | datagram[2] << 8 | datagram[3])};
-}
-
-std::uint64_t expand_truncated_number(std::uint64_t truncated, int bit_count, std::uint64_t expected) {
-  const std::uint64_t modulus = std::uint64_t{1} << bit_count;
-  const std::uint64_t lowest = expected - std::min(expected, modulus / 2);
-  return lowest + ((truncated - lowest) & (modulus - 1));
-}
-
 Bytes encode_frames(const LinkFrames& frames) {
   Encoder encoder;
   encoder.write(

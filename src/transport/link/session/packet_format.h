@@ -93,11 +93,12 @@ struct Beacon {
   std::uint32_t receiving_milliseconds = 0;  // For how long the sender has accepted the receiver's packets.
   Bytes payload;
   LinkProtocol protocol = LinkProtocol::kLtp;
-  bool accepts_relayed_contacts = false;  // Stations only.
-  std::optional<RelayPath> relay_path;    // Of a relayed contact.
+  bool accepts_relayed_contacts = false;     // Stations only.
+  std::optional<RelayPath> relay_path;       // Of a relayed contact.
+  std::uint16_t extra_window_mebibytes = 0;  // The sender's receive window beyond kDefaultWindowBytes.
 
   OBT_FIELDS(send_time, echo, is_bound, is_blind, receiving_milliseconds, payload, protocol,
-             accepts_relayed_contacts, relay_path)
+             accepts_relayed_contacts, relay_path, extra_window_mebibytes)
 };
 
 // The top two bits of a short header. All kinds but kBlindSegment authenticate the receiver's session token.
@@ -109,11 +110,27 @@ struct ShortHeader {
   std::uint32_t truncated_packet_number = 0;
 };
 
-void write_short_header(const ShortHeader& header, MutableByteView datagram);
-std::optional<ShortHeader> parse_short_header(ByteView datagram);  // nullopt for any other datagram.
+inline void write_short_header(const ShortHeader& header, MutableByteView datagram) {
+  datagram[0] = static_cast<unsigned>(header.kind) * kSenderHintCount + header.sender_hint;
+  datagram[1] = header.truncated_packet_number >> 16;
+  datagram[2] = header.truncated_packet_number >> 8;
+  datagram[3] = header.truncated_packet_number;
+}
+
+// nullopt for any other datagram.
+inline std::optional<ShortHeader> parse_short_header(ByteView datagram) {
+  if (datagram.size() <= kPacketOverheadBytes || datagram[0] < kSenderHintCount) return std::nullopt;
+  return ShortHeader{static_cast<PacketKind>(datagram[0] / kSenderHintCount),
+                     static_cast<std::uint8_t>(datagram[0] % kSenderHintCount),
+                     static_cast<std::uint32_t>(datagram[1] << 16 | datagram[2] << 8 | datagram[3])};
+}
 
 // The value nearest to `expected` whose low bit_count bits equal `truncated`.
-std::uint64_t expand_truncated_number(std::uint64_t truncated, int bit_count, std::uint64_t expected);
+inline std::uint64_t expand_truncated_number(std::uint64_t truncated, int bit_count, std::uint64_t expected) {
+  const std::uint64_t modulus = std::uint64_t{1} << bit_count;
+  const std::uint64_t lowest = expected - std::min(expected, modulus / 2);
+  return lowest + ((truncated - lowest) & (modulus - 1));
+}
 
 inline constexpr Duration kReportTick = 64us;
 

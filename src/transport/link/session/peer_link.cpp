@@ -251,6 +251,8 @@ void PeerLink::handle_beacon(const BeaconHeader& header, const SessionCipher& ci
   if (may_send_blind_ && !is_open()) context_.station_clock.record_time(status_.peer, now, beacon.send_time);
   inbound_->is_bound |= beacon.is_bound;
   accepts_relayed_contacts_ = beacon.accepts_relayed_contacts;
+  connection_->set_send_window(
+      std::min(kDefaultWindowBytes + beacon.extra_window_mebibytes * kMebibyte, kMaximumWindowBytes));
   if (!is_open()) open_contact(now, estimate_blind_reception(beacon, loop_.get_wall_time()));
   if (!beacon.payload.empty() && beacon.payload != inbound_->beacon_payload) {
     inbound_->beacon_payload = beacon.payload;
@@ -424,6 +426,7 @@ void PeerLink::poll_link() {
   update_contact_state(now, window);
   MonotonicTime poll_time = send_due_beacon(now, window);
   if (status_.state != ContactState::kClosed) {
+    connection_->set_receive_window(context_.receive_window_bytes);
     connection_->set_rate_limit(pass_grant_.downlink_limit);
     connection_->set_expectation(now, expectation);
     connection_->set_muted(should_mute(now, window));
@@ -532,7 +535,9 @@ void PeerLink::send_beacon(MonotonicTime now) {
        .protocol = get_protocol(),
        .accepts_relayed_contacts =
            !is_orbital_ && kind_ == LinkKind::kSpace && context_.environment.cluster.has_crosslinks(),
-       .relay_path = relay_path_});
+       .relay_path = relay_path_,
+       .extra_window_mebibytes =
+           static_cast<std::uint16_t>((context_.receive_window_bytes - kDefaultWindowBytes) / kMebibyte)});
   const std::size_t packet_bytes = datagram_bytes + get_header_bytes();
   status_.sent_bytes += packet_bytes;
   status_.sent_feedback_bytes += packet_bytes;

@@ -30,6 +30,8 @@ struct LinkContext {
   DatagramBatch batch;
   Bytes plaintext_buffer = Bytes(kMaximumDatagramBytes);
   SharedWindows windows = std::make_shared<PlannedWindows>();
+  // It never shrinks, because peers keep the value that a beacon has announced.
+  std::uint64_t receive_window_bytes = kDefaultWindowBytes;
   RejectedPacketCounts rejected_packets;
   int contact_count = 0;  // Of links that are blind or open.
 

@@ -37,13 +37,4 @@ const Aes256Gcm& SessionCipher::select_key(std::uint64_t packet_number) const {
   return cached->cipher;
 }
 
-ShortAssociatedData build_associated_data(const ShortHeader& header, const SessionToken& receiver_token) {
-  ShortAssociatedData data{};
-  write_short_header(header, data);
-  if (header.kind != PacketKind::kBlindSegment) {
-    std::ranges::copy(receiver_token, data.begin() + kShortHeaderBytes);
-  }
-  return data;
-}
-
 }  // namespace obt

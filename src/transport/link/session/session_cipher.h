@@ -46,6 +46,14 @@ class SessionCipher {
 
 // What a packet with a short header authenticates besides its content.
 using ShortAssociatedData = std::array<std::uint8_t, kShortHeaderBytes + sizeof(SessionToken)>;
-ShortAssociatedData build_associated_data(const ShortHeader& header, const SessionToken& receiver_token);
+inline ShortAssociatedData build_associated_data(const ShortHeader& header,
+                                                 const SessionToken& receiver_token) {
+  ShortAssociatedData data{};
+  write_short_header(header, data);
+  if (header.kind != PacketKind::kBlindSegment) {
+    std::copy_n(receiver_token.data(), receiver_token.size(), data.begin() + kShortHeaderBytes);
+  }
+  return data;
+}
 
 }  // namespace obt

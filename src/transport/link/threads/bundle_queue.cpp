@@ -5,7 +5,7 @@ namespace {
 
 // The link stays full through a stall of the engine of this length.
 constexpr Duration kLeadTime = 50ms;
-constexpr std::uint64_t kMaximumLeadBytes = 16 * kMebibyte;
+constexpr std::uint64_t kMaximumLeadBytes = 64 * kMebibyte;
 constexpr std::uint64_t kRefillsPerLeadTime = 3;
 
 }  // namespace
