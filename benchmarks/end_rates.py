@@ -2,7 +2,8 @@
 """Prints the rate of each stage of a transfer, as a ratio to a hardware limit that the same run measures.
 
 It needs 12 cores, the target synthetic_checkpoint, and 5 times --gigabytes in both directories. The case `s3`
-needs minio and rclone. Each figure is of one run. The exit status is 1 if a target is missed.
+needs minio and rclone, and `fast_link` 22 cores.
+Each figure is of one run. The exit status is 1 if a target is missed.
 """
 
 import argparse
@@ -12,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from dataclasses import dataclass
 from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
@@ -28,6 +30,17 @@ FOUR_CORES, OTHER_CORES = CORES[:4], CORES[4:]
 BATCH_COUNT, BATCH_SIZE = 4, 500
 
 Limit = tuple[str, float]  # Its name and value.
+
+
+@dataclass(frozen=True)
+class LinkCase:
+    target: float
+    mbps: int = 0  # 0: no emulator.
+    loss_percent: float = 0
+    delay_ms: float = 30
+    orbital_core_count: int = 5
+    station_core_count: int = 6
+    emulator_core_count: int = 1
 
 
 class EndBenchmark:
@@ -96,27 +109,28 @@ class EndBenchmark:
         pass_limit = ("one SHA-256 pass", 1 / self.sha256_limit[1])
         self.print_ratio("  CPU time, with the client", cost, pass_limit, 4.0, "s/GB")
 
-    def measure_link(self, loss_percent: int) -> None:
-        with self.create_fleet(mtu=1500) as fleet:
-            if loss_percent:
-                fleet.start_emulator(CORES[11:12], self.arguments.mbps, loss_percent, delay_ms=30)
-                limit, target = (
-                    ("the link's capacity", self.arguments.mbps * (100 - loss_percent) / 8e5),
-                    0.94,
-                )
+    def measure_link(self, case: LinkCase) -> None:
+        is_on_disk = self.arguments.station_on_disk
+        with self.create_fleet(*(["station"] if is_on_disk else []), mtu=1500) as fleet:
+            station_end = case.orbital_core_count + case.station_core_count
+            if station_end >= len(CORES):
+                sys.exit(f"core_count={len(CORES)}; the case needs more than {station_end}")
+            if case.mbps:
+                emulator_cores = CORES[station_end : station_end + case.emulator_core_count]
+                fleet.start_emulator(emulator_cores, case.mbps, case.loss_percent, case.delay_ms)
+                limit = ("the link's capacity", case.mbps * (100 - case.loss_percent) / 8e5)
             else:
-                limit, target = ("one UDP GSO/GRO flow", hardware_limits.measure_udp_rate()), 0.55
+                limit = ("one UDP GSO/GRO flow", hardware_limits.measure_udp_rate())
             fleet.write_configuration("compression = false\n")
-            fleet.start_node("orbital", CORES[:5])
+            fleet.start_node("orbital", CORES[: case.orbital_core_count])
             transfer = self.push_source(fleet)
-            fleet.start_node("station", CORES[5:11])
+            fleet.start_node("station", CORES[case.orbital_core_count : station_end])
             start_time, start_bytes = fleet.wait_for_custody(transfer, 0.15)
             start_cpu_seconds = {role: fleet.read_cpu_seconds(role) for role in ("orbital", "station")}
             end_time, end_bytes = fleet.wait_for_custody(transfer, 0.9)
             gigabytes = (end_bytes - start_bytes) / 1e9
-            self.print_ratio(
-                f"link, {loss_percent}% loss", gigabytes / (end_time - start_time), limit, target
-            )
+            name = f"link, {case.mbps or 'unlimited'} Mbit/s, {case.loss_percent}% loss"
+            self.print_ratio(name, gigabytes / (end_time - start_time), limit, case.target)
             for role, seconds in start_cpu_seconds.items():
                 print(
                     f"  CPU time, {role:<23}{(fleet.read_cpu_seconds(role) - seconds) / gigabytes:8.2f} s/GB"
@@ -214,8 +228,21 @@ class EndBenchmark:
 CASES = {
     "push": partial(EndBenchmark.measure_push, core_count=4),
     "push_12_cores": partial(EndBenchmark.measure_push, core_count=12),
-    "link": partial(EndBenchmark.measure_link, loss_percent=0),
-    "lossy_link": partial(EndBenchmark.measure_link, loss_percent=5),
+    "link": partial(EndBenchmark.measure_link, case=LinkCase(0.55)),
+    "slow_link": partial(EndBenchmark.measure_link, case=LinkCase(0.96, mbps=1200, loss_percent=5)),
+    "lossy_link": partial(EndBenchmark.measure_link, case=LinkCase(0.94, mbps=10_000, loss_percent=5)),
+    "fast_link": partial(
+        EndBenchmark.measure_link,
+        case=LinkCase(
+            0.93,
+            mbps=25_000,
+            loss_percent=0.1,
+            delay_ms=50,
+            orbital_core_count=10,
+            station_core_count=10,
+            emulator_core_count=2,
+        ),
+    ),
     "base": partial(EndBenchmark.measure_base_publication),
     "directory": partial(EndBenchmark.measure_directory_store),
     "small_pushes": partial(EndBenchmark.measure_small_pushes),
@@ -225,9 +252,11 @@ CASES = {
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    parser.add_argument(
+        "--cases", nargs="+", choices=CASES, default=[name for name in CASES if name != "fast_link"]
+    )
     parser.add_argument("--gigabytes", type=float, default=2, help="of the checkpoint")
-    parser.add_argument("--mbps", type=int, default=10_000, help="the rate of the lossy link")
+    parser.add_argument("--station-on-disk", action="store_true", help="in the link cases, instead of tmpfs")
     parser.add_argument("--binary", type=Path, default=OBT)
     parser.add_argument("--generator", type=Path, default=OBT.with_name("synthetic_checkpoint"))
     parser.add_argument("--data-directory", type=Path, default=REPOSITORY / "build", help="selects the disk")
