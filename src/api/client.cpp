@@ -60,6 +60,7 @@ std::string format_dashboard_url(const ClusterConfig& cluster, const NodeConfig&
 
 ApiClient::ApiClient(const ClusterConfig& cluster, const NodeConfig& node)
     : cluster_(cluster),
+      is_proxied_(!node.api_url.empty()),
       http_({"node " + node.name, node.get_api_url(), load_client_token(cluster, node),
              find_ca_bundle(cluster, node)},
             kUploadTimeout) {}
@@ -95,9 +96,11 @@ bool ApiClient::is_healthy() {
   }
 }
 
-Json ApiClient::push_file(const Submission& submission, const ByteSource& source) {
-  return Json::parse(
-      perform_call({"POST", {"/v1/pushes", format_submission(submission)}, source, submission.size_bytes}));
+Json ApiClient::push_file(const Submission& submission, const ByteSource& source,
+                          const std::optional<LocalSource>& local_source) {
+  HttpCall call{"POST", {"/v1/pushes", format_submission(submission)}, source, submission.size_bytes};
+  if (!is_proxied_) call.local_source = local_source;
+  return Json::parse(perform_call(call));
 }
 
 Json ApiClient::pull_shard(const Submission& submission, const std::string& orbital_node_name) {
@@ -128,9 +131,12 @@ QueryParameters ApiClient::format_batch_pull(const Submission& submission,
 }
 
 Json ApiClient::put_shard(const std::string& object, bool is_directory,
-                          std::optional<std::uint64_t> size_bytes, const ByteSource& source) {
+                          std::optional<std::uint64_t> size_bytes, const ByteSource& source,
+                          const std::optional<LocalSource>& local_source) {
   const QueryParameters query = {{"name", object}, {"directory", is_directory ? "true" : ""}};
-  return Json::parse(perform_call({"POST", {"/v1/shards", query}, source, size_bytes}));
+  HttpCall call{"POST", {"/v1/shards", query}, source, size_bytes};
+  if (!is_proxied_) call.local_source = local_source;
+  return Json::parse(perform_call(call));
 }
 
 Json ApiClient::get_transfer(const std::string& id, Duration timeout) {

@@ -39,7 +39,8 @@ class ApiClient {
   void set_cancellation_check(std::function<bool()> is_cancelled);
 
   bool is_healthy();  // False if the node is not serving yet.
-  Json push_file(const Submission& submission, const ByteSource& source);
+  Json push_file(const Submission& submission, const ByteSource& source,
+                 const std::optional<LocalSource>& local_source = {});
   // orbital_node_name is needed only when an archive node orders the shard.
   Json pull_shard(const Submission& submission, const std::string& orbital_node_name = {});
   // `items` come from the next two functions. Appends their transfers in order, up to the first refusal. If
@@ -49,7 +50,7 @@ class ApiClient {
   static QueryParameters format_batch_pull(const Submission& submission,
                                            const std::string& orbital_node_name);
   Json put_shard(const std::string& object, bool is_directory, std::optional<std::uint64_t> size_bytes,
-                 const ByteSource& source);
+                 const ByteSource& source, const std::optional<LocalSource>& local_source = {});
   // Waits up to `timeout` for a final state or "failed", then returns the transfer in whatever state it has.
   Json get_transfer(const std::string& id, Duration timeout = {});
   Json abandon_transfer(const std::string& id, const QueryParameters& query = {});
@@ -71,6 +72,7 @@ class ApiClient {
   std::string perform_call(const HttpCall& call);  // Returns the response body.
 
   const ClusterConfig& cluster_;
+  const bool is_proxied_;  // A proxy would time out while a local body bypasses it.
   HttpClient http_;
 };
 

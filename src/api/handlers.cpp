@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "archive/recovery/archive_identity.h"
+#include "format/content/chunk_pipeline.h"
 
 namespace obt {
 namespace {
@@ -165,7 +166,13 @@ HttpResponse make_content_response(const HttpRequest& request, const Content& co
     response.headers["Content-Range"] = fmt::format("bytes {}-{}/{}", range.begin, range.end - 1, size_bytes);
   }
   response.body_bytes = range.size();
-  response.write_body = std::bind_front(std::move(read_range), range);
+  response.write_body = [read_range = std::move(read_range), range](const ByteSink& sink) {
+    // Reading and sending overlap.
+    ChunkPipeline chunks(
+        {.segment_bytes = 0, .write_chunk = [&](const Fragment& chunk) { sink(chunk.data.get_view()); }});
+    read_range(range, std::bind_front(&ChunkPipeline::append_bytes, &chunks));
+    chunks.finish_stream();
+  };
   return response;
 }
 

@@ -1,6 +1,7 @@
 #include "api/http_client.h"
 
 #include <poll.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 #include <utility>
@@ -18,6 +19,7 @@ constexpr std::uint64_t kMaximumEagerBodyBytes = kMebibyte;
 constexpr long kContinueTimeoutMs = 60'000;
 constexpr long kMaximumIdleSeconds = 30;  // A node closes a connection that has been idle for 60 s.
 constexpr int kProbesPerTimeout = 3;
+constexpr unsigned kUnsupportedMediaType = 415;
 
 struct CallState {
   CURL* handle;
@@ -25,6 +27,7 @@ struct CallState {
   const std::function<bool()>& is_cancelled;
   const HttpEndpoint& endpoint;
   Duration server_timeout;
+  LocalBodySender* local_sender;  // Null for a plain body.
   std::string response_body;
   std::exception_ptr exception;  // An exception must not propagate through libcurl.
   std::array<char, CURL_ERROR_SIZE> error_text{};
@@ -41,19 +44,6 @@ unsigned get_response_status(CURL* handle) {
   long status = 0;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
   return status;
-}
-
-std::size_t read_request_body(char* data, std::size_t, std::size_t size, CallState* state) {
-  try {
-    const std::size_t count = state->call.source({reinterpret_cast<std::uint8_t*>(data), size});
-    state->sent_body_bytes += count;
-    state->is_body_sent = count == 0 || state->sent_body_bytes == state->call.body_bytes;
-    state->activity_time = std::chrono::steady_clock::now();
-    return count;
-  } catch (...) {
-    state->exception = std::current_exception();
-    return CURL_READFUNC_ABORT;
-  }
 }
 
 std::size_t write_response_body(char* data, std::size_t, std::size_t size, CallState* state) {
@@ -106,6 +96,45 @@ int check_cancellation(CallState* state, curl_off_t, curl_off_t, curl_off_t, cur
   return state->is_stalled || state->is_cancelled() ? 1 : 0;
 }
 
+struct CallAborted : std::exception {};
+
+// Returns the body of the HTTP request.
+std::uint8_t send_local_body(CallState& state) {
+  try {
+    state.local_sender->send_body([&](bool has_progressed) {
+      state.sent_body_bytes = 1;
+      if (has_progressed) state.activity_time = std::chrono::steady_clock::now();
+      if (check_cancellation(&state, 0, 0, 0, 0) != 0) throw CallAborted();
+    });
+  } catch (const LocalBodyFailure&) {
+    if (!state.local_sender->was_accepted()) throw;  // A proxy has sent the "100 Continue".
+    return 0;                                        // The response has the cause.
+  }
+  state.is_body_sent = true;
+  return kLocalBodyConfirmation;
+}
+
+std::size_t read_request_body(char* data, std::size_t, std::size_t size, CallState* state) {
+  try {
+    const MutableByteView buffer{reinterpret_cast<std::uint8_t*>(data), size};
+    std::size_t count = 1;
+    if (state->local_sender != nullptr) {
+      buffer[0] = send_local_body(*state);
+    } else {
+      count = state->call.source(buffer);
+      state->sent_body_bytes += count;
+      state->is_body_sent = count == 0 || state->sent_body_bytes == state->call.body_bytes;
+    }
+    state->activity_time = std::chrono::steady_clock::now();
+    return count;
+  } catch (const CallAborted&) {
+    return CURL_READFUNC_ABORT;
+  } catch (...) {
+    state->exception = std::current_exception();
+    return CURL_READFUNC_ABORT;
+  }
+}
+
 // libcurl repeats a request if a reused connection closes without a response, although it may have taken
 // effect.
 int refuse_repetition(CallState* state, char*, char*, int, int) {
@@ -148,13 +177,22 @@ void detect_dead_server(CURL* handle) {
   curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, configure_socket);
 }
 
-void configure_upload(CURL* handle, std::optional<std::uint64_t> body_bytes, curl_slist* headers) {
+void configure_upload(const CallState& state, curl_slist* headers) {
+  CURL* handle = state.handle;
+  const std::optional<std::uint64_t> body_bytes = state.local_sender != nullptr ? 1 : state.call.body_bytes;
   curl_easy_setopt(handle, CURLOPT_UPLOAD, 1L);
   curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kTransferBufferBytes);
   curl_easy_setopt(handle, CURLOPT_EXPECT_100_TIMEOUT_MS, kContinueTimeoutMs);
   if (!body_bytes) return;
   curl_easy_setopt(handle, CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(*body_bytes));
-  if (*body_bytes <= kMaximumEagerBodyBytes) curl_slist_append(headers, "Expect:");
+  if (state.local_sender != nullptr) {
+    curl_slist_append(headers, "Expect: 100-continue");
+    curl_slist_append(headers, fmt::format("Content-Encoding: {}", kLocalBodyEncoding).c_str());
+    curl_slist_append(headers,
+                      fmt::format("{}: {}", kLocalBodyHeader, state.local_sender->format_offer()).c_str());
+  } else if (*body_bytes <= kMaximumEagerBodyBytes) {
+    curl_slist_append(headers, "Expect:");
+  }
 }
 
 Error make_call_error(const HttpEndpoint& endpoint, const CallState& state, CURLcode result) {
@@ -184,9 +222,28 @@ HttpClient::HttpClient(HttpEndpoint endpoint, Duration upload_timeout)
     : endpoint_(std::move(endpoint)), upload_timeout_(upload_timeout), handle_(create_curl_handle()) {}
 
 HttpResult HttpClient::perform_call(const HttpCall& call) {
+  if (std::optional<HttpResult> result = try_local_call(call)) return *std::move(result);
+  return send_request(call, /*local_sender=*/nullptr);
+}
+
+std::optional<HttpResult> HttpClient::try_local_call(const HttpCall& call) {
+  if (!call.local_source || call.body_bytes <= kMaximumEagerBodyBytes || is_server_remote_)
+    return std::nullopt;
+  try {
+    LocalBodySender sender(*call.local_source, *call.body_bytes);
+    HttpResult result = send_request(call, &sender);
+    if (result.status != kUnsupportedMediaType) return result;
+    is_server_remote_ = !sender.was_accepted();
+  } catch (const LocalBodyFailure& failure) {
+    spdlog::debug("sending a plain body: {}", failure.what());
+  }
+  return std::nullopt;
+}
+
+HttpResult HttpClient::send_request(const HttpCall& call, LocalBodySender* local_sender) {
   if (is_connection_closed(handle_.get())) handle_ = create_curl_handle();
   CURL* handle = handle_.get();
-  CallState state{handle, call, is_cancelled_, endpoint_, upload_timeout_};
+  CallState state{handle, call, is_cancelled_, endpoint_, upload_timeout_, local_sender};
   const CurlHeaderList headers(
       curl_slist_append(nullptr, ("Authorization: Bearer " + endpoint_.token).c_str()), curl_slist_free_all);
   curl_easy_reset(handle);  // Keeps the connection.
@@ -209,7 +266,7 @@ HttpResult HttpClient::perform_call(const HttpCall& call) {
     curl_easy_setopt(handle, CURLOPT_RANGE, fmt::format("{}-", call.response_offset).c_str());
   if (!call.expected_entity_tag.empty())
     curl_slist_append(headers.get(), ("If-Match: " + call.expected_entity_tag).c_str());
-  if (call.source) configure_upload(handle, call.body_bytes, headers.get());
+  if (call.source) configure_upload(state, headers.get());
 
   const CURLcode result = curl_easy_perform(handle);
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, nullptr);

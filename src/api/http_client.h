@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/http_message.h"
+#include "api/local_body.h"
 #include "base/core/units.h"
 
 namespace obt {
@@ -16,6 +17,7 @@ struct HttpCall {
   std::uint64_t response_offset = 0;        // Requests the response body from this offset on.
   std::optional<Duration> stall_timeout;    // The longest wait for the next bytes of the response.
   std::string expected_entity_tag;          // For If-Match, unless it is empty.
+  std::optional<LocalSource> local_source;  // The bytes of `source`, for a server on this machine.
 };
 
 struct HttpResult {
@@ -42,8 +44,12 @@ class HttpClient {
   HttpResult perform_call(const HttpCall& call);
 
  private:
+  std::optional<HttpResult> try_local_call(const HttpCall& call);
+  HttpResult send_request(const HttpCall& call, LocalBodySender* local_sender);
+
   HttpEndpoint endpoint_;
   Duration upload_timeout_;
+  bool is_server_remote_ = false;
   std::function<bool()> is_cancelled_ = [] { return false; };
   std::unique_ptr<void, void (*)(void*)> handle_;
 };

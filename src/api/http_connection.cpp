@@ -4,6 +4,7 @@
 #include <boost/beast/http.hpp>
 
 #include "api/json.h"
+#include "api/local_body.h"
 #include "api/socket_stream.h"
 
 namespace obt {
@@ -36,28 +37,39 @@ class Exchange {
     try {
       return write_response(handler(read_request()));
     } catch (const InvalidRequest& error) {
-      is_framing_valid_ = false;
-      return write_response({.status = static_cast<unsigned>(error.status),
-                             .body = format_json({{"error", error.message}}) + '\n'});
+      return reject_request(error.status, error.message);
+    } catch (const LocalBodyFailure& failure) {
+      return reject_request(http::status::unsupported_media_type, failure.what());
     }
   }
 
  private:
+  bool reject_request(http::status status, const std::string& message) {
+    is_framing_valid_ = false;
+    return write_response(
+        {.status = static_cast<unsigned>(status), .body = format_json({{"error", message}}) + '\n'});
+  }
+
   HttpRequest read_request() {
     stream_.set_read_timeout(kIdleTimeout);
     read_header();
     const auto& header = parser_.get();
     needs_continue_ = !is_http_1_0() && beast::iequals(header[http::field::expect], "100-continue");
-    check_body_encoding();
     if (!parser_.chunked()) remaining_bytes_ = parser_.content_length().value_or(0);
+    if (header[http::field::content_encoding] == kLocalBodyEncoding && needs_continue_ &&
+        remaining_bytes_ == 1) {
+      local_body_.emplace(std::string(header[kLocalBodyHeader]), stream_.get_socket());
+      parser_.get().erase(http::field::content_encoding);
+    }
+    check_body_encoding();
     return {
         .method = is_head_request() ? "GET" : std::string(header.method_string()),
         .target = parse_target(std::string(header.target())),
         .authorization = std::string(header[http::field::authorization]),
         .range_headers = {std::string(header[http::field::range]), std::string(header[http::field::if_range]),
                           std::string(header[http::field::if_match])},
-        .body_bytes = remaining_bytes_,
-        .read_body = [this](MutableByteView bytes) { return read_body(bytes); },
+        .body_bytes = local_body_ ? local_body_->get_size() : remaining_bytes_,
+        .read_body = std::bind_front(local_body_ ? &Exchange::read_local_body : &Exchange::read_body, this),
         .is_connected = [this] { return stream_.is_connected(); },
         .close_input = [this] { stream_.close_input(); },
         .expects_continue = needs_continue_,
@@ -65,6 +77,7 @@ class Exchange {
   }
 
   bool write_response(HttpResponse response) {
+    local_body_.reset();  // The client reads no response until that connection closes.
     http::response<http::string_body> message(static_cast<http::status>(response.status), 11);
     message.set(http::field::content_type, response.content_type);
     message.set(http::field::cache_control, "no-store");
@@ -135,9 +148,7 @@ class Exchange {
       throw Error(ErrorCode::kInvalidArgument,
                   "the request needs Content-Length or Transfer-Encoding: chunked");
     if (is_body_read()) return 0;
-    if (std::exchange(needs_continue_, false)) {
-      http::write(stream_, http::response<http::string_body>(http::status::continue_, 11));
-    }
+    send_continue();
     stream_.set_read_timeout(kBodyReadTimeout);
     beast::error_code error;
     const std::size_t count =
@@ -146,6 +157,23 @@ class Exchange {
     if (error && error != http::error::need_buffer) {
       throw Error(ErrorCode::kUnavailable, "the request body is incomplete: {}", error.message());
     }
+    return count;
+  }
+
+  void send_continue() {
+    if (std::exchange(needs_continue_, false))
+      http::write(stream_, http::response<http::string_body>(http::status::continue_, 11));
+  }
+
+  // The last bytes are withheld until the client has confirmed that its files were unchanged.
+  std::size_t read_local_body(MutableByteView bytes) {
+    if (local_body_->is_at_end()) return 0;
+    if (needs_continue_) local_body_->connect_to_client();
+    send_continue();
+    const std::size_t count = local_body_->read_bytes(bytes);
+    if (std::uint8_t confirmation = 0; local_body_->is_at_end() && (read_body({&confirmation, 1}) != 1 ||
+                                                                    confirmation != kLocalBodyConfirmation))
+      throw LocalBodyFailure("the client has not confirmed the body");
     return count;
   }
 
@@ -213,6 +241,7 @@ class Exchange {
   beast::flat_buffer& buffer_;
   http::request_parser<http::buffer_body> parser_;
   std::optional<std::uint64_t> remaining_bytes_;  // Of a body that is not chunked.
+  std::optional<LocalBodyReceiver> local_body_;
   bool needs_continue_ = false;
   bool is_framing_valid_ = true;
 };

@@ -21,6 +21,7 @@ class SocketStream {
 
   explicit SocketStream(int socket) : socket_(socket) {}
 
+  int get_socket() const { return socket_; }
   bool is_tls_handshake_next();       // Waits for the first byte.
   void accept_tls(SSL_CTX* context);  // Throws if the handshake fails.
   bool is_encrypted() const { return tls_ != nullptr; }

@@ -348,11 +348,13 @@ def test_get_resumes_after_a_failed_run_and_after_a_restart_of_the_gateway(clust
     source = write_random_file(tmp_path / "model", 40_000_000)
     transfer = push_path(cluster, source, "--wait")
     destination = tmp_path / "downloads/model"
-    limit_file_size = partial(resource.setrlimit, resource.RLIMIT_FSIZE, (9_000_000, 9_000_000))
+    limit_file_size = partial(
+        resource.setrlimit, resource.RLIMIT_FSIZE, (9_003_008, 9_003_008)
+    )  # Whole blocks.
     cluster.run_command(
         "archive-1", "get", transfer["id"], destination, expected_status=None, preexec_fn=limit_file_size
     )
-    assert "at offset 9000000" in cluster.run_command("archive-1", "get", transfer["id"], destination).stderr
+    assert "at offset 9003008" in cluster.run_command("archive-1", "get", transfer["id"], destination).stderr
     assert list(destination.parent.iterdir()) == [destination]
     assert destination.read_bytes() == source.read_bytes()
 

@@ -3,13 +3,14 @@
 #include <ranges>
 
 #include "archive/files/catalog_indexer.h"
+#include "archive/files/slice_verification.h"
 #include "archive/publication/publication_log.h"
 #include "archive/shards/shard_records.h"
 #include "archive/status/status_text.h"
 #include "base/config/text_values.h"
 #include "base/core/deferred_error.h"
+#include "format/content/chunk_pipeline.h"
 #include "format/manifest/base_file.h"
-#include "format/manifest/hash_chain.h"
 
 namespace obt {
 namespace {
@@ -340,12 +341,14 @@ void PublishedFiles::read_file(const TransferStatus& file, Range range, const By
 std::string PublishedFiles::verify_file(const TransferStatus& file,
                                         const std::function<void()>& check_cancellation) const {
   try {
-    Sha256Hasher hasher;
+    if (verify_slices(*store_, describe_object(file), *file.content, check_cancellation)) return "";
+    ChunkPipeline chunks({});
     read_file(file, {0, file.content->size_bytes}, [&](ByteView bytes) {
       check_cancellation();
-      hasher.append_bytes(bytes);
+      chunks.append_bytes(bytes);
     });
-    const Sha256Digest sha256 = hasher.get_digest();
+    chunks.finish_stream();
+    const Sha256Digest sha256 = chunks.get_digest();
     if (sha256 == file.content->sha256) return "";
     return fmt::format("stored sha256={}, expected {}", format_hex(sha256), format_hex(file.content->sha256));
   } catch (const Error& error) {

@@ -65,7 +65,7 @@ class PublishedFiles {
   // Streams the stored bytes, without verifying them. For a directory these are its tar archive's.
   void read_file(const TransferStatus& file, Range range, const ByteSink& sink) const;
   // Hashes the stored bytes. Returns why they are not intact, or an empty string. check_cancellation() is
-  // called for each block, and may throw kUnavailable.
+  // called for each block, by one thread at a time, and may throw kUnavailable.
   std::string verify_file(const TransferStatus& file, const std::function<void()>& check_cancellation) const;
 
   // In file_deletion.cpp.

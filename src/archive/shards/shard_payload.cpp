@@ -4,6 +4,7 @@
 
 #include "archive/shards/shard_locations.h"
 #include "archive/shards/shard_names.h"
+#include "format/content/chunk_pipeline.h"
 #include "format/content/payload/payload_decoder.h"
 #include "format/content/zstd_stream.h"
 #include "format/manifest/hash_chain.h"
@@ -14,18 +15,33 @@ namespace {
 // A shard's size is unknown in advance. With this growth, kMaximumPartCount parts exceed
 // kMaximumPayloadBytes.
 constexpr std::size_t kPartsPerDoubling = 1000;
+constexpr int kPartWriterCount = 3;
 
-// Writes a byte stream of unknown size to an object with a unique key.
-class SequentialUpload {
+struct PartPosition {
+  std::size_t index = 0;
+  std::size_t size_bytes = kMinimumPartBytes;
+};
+
+PartPosition locate_part(std::uint64_t offset) {
+  PartPosition part;
+  for (; offset >= kPartsPerDoubling * part.size_bytes; part.size_bytes *= 2) {
+    offset -= kPartsPerDoubling * part.size_bytes;
+    part.index += kPartsPerDoubling;
+  }
+  part.index += offset / part.size_bytes;
+  return part;
+}
+
+// An object with a unique key and an unknown size. Destroying it discards what is incomplete.
+class ObjectUpload {
  public:
-  SequentialUpload(ObjectStore& store, std::string_view name)
+  ObjectUpload(ObjectStore& store, std::string_view name)
       : store_(store),
         staging_name_(store.create_staging_name()),
         key_(fmt::format("{}/{}/{}", kShardDataKey, staging_name_, name)),
-        writer_(store.begin_object(staging_name_, {key_})),
-        assembler_(kMinimumPartBytes, std::bind_front(&SequentialUpload::write_part, this)) {}
+        writer_(store.begin_object(staging_name_, {key_})) {}
 
-  ~SequentialUpload() {
+  ~ObjectUpload() {
     try {
       store_.discard_staging(staging_name_);
     } catch (const Error& error) {
@@ -33,12 +49,13 @@ class SequentialUpload {
     }
   }
 
-  void append_bytes(ByteView bytes) { assembler_.append_bytes(bytes); }
-
   const std::string& get_key() const { return key_; }
 
+  void write_part(std::uint64_t offset, ByteView part) {
+    writer_->write_part(locate_part(offset).index, offset, part);
+  }
+
   void expose_object() {
-    assembler_.flush_chunk();
     const StagedObject object = writer_->finish_object();
     if (!store_.expose_object(object, StagingOrigin::kThisProcess)) {
       throw Error(ErrorCode::kUnavailable, "staging {} was removed or modified during the upload",
@@ -47,33 +64,37 @@ class SequentialUpload {
   }
 
  private:
-  void write_part(std::uint64_t offset, ByteView part) {
-    writer_->write_part(part_count_++, offset, part);
-    assembler_.set_chunk_bytes(kMinimumPartBytes << (part_count_ / kPartsPerDoubling));
-  }
-
   ObjectStore& store_;
   std::string staging_name_;
   std::string key_;
   std::unique_ptr<ObjectWriter> writer_;
-  ChunkAssembler assembler_;
-  std::size_t part_count_ = 0;
 };
 
-// Stores one payload with its hash chain. Destroying it discards what is incomplete.
+// Stores one payload with its hash chain.
 class PayloadUpload {
  public:
-  explicit PayloadUpload(ObjectStore& store) : store_(store) {}
+  PayloadUpload(ObjectStore& store, int thread_count)
+      : store_(store),
+        chunks_(
+            {.segment_bytes = kMinimumSegmentBytes,
+             .writer_count = std::clamp(thread_count - 1, 0, kPartWriterCount),
+             .select_chunk_bytes = [](std::uint64_t offset) { return locate_part(offset).size_bytes; },
+             .record_states = std::bind_front(&PayloadUpload::append_states, this),
+             .write_chunk =
+                 [this](const Fragment& part) { payload_.write_part(part.offset, part.data.get_view()); }}) {}
 
   EncodedShard encode_and_store(const ShardEncoder& encoder, Content& content, ShardWriteGuard& guard) {
-    const PayloadSink sink{std::bind_front(&PayloadUpload::append_payload, this),
-                           [this] { return chain_builder_.get_hasher(); }};
-    EncodedShard encoded = encoder(sink);
-    describe_shard_payload(content, encoded, chain_builder_.get_size(), chain_builder_.get_digest());
+    EncodedShard encoded = encoder({std::bind_front(&ChunkPipeline::append_bytes, &chunks_),
+                                    std::bind_front(&ChunkPipeline::copy_hasher, &chunks_)});
+    chunks_.finish_stream();
+    describe_shard_payload(content, encoded, chunks_.get_size(), chunks_.get_digest());
     guard.protect_keys({payload_.get_key(), chain_.get_key(), format_location_key(content.payload_sha256),
                         format_checkpoint_key(content.sha256), format_recompressed_key(content.sha256)});
-    store_.run_jobs(std::to_array<BlockingJob>(
-        {[this] { payload_.expose_object(); }, [this] { chain_.expose_object(); }}));
+    const auto expose_chain = [this] {
+      chain_parts_.flush_chunk();
+      chain_.expose_object();
+    };
+    store_.run_jobs(std::to_array<BlockingJob>({[this] { payload_.expose_object(); }, expose_chain}));
     // Readers prefer the new copy to an equal one, so putting a shard again repairs it.
     if (create_location(store_, content.payload_sha256, {payload_.get_key(), chain_.get_key()}))
       guard.request_later_collection();
@@ -81,16 +102,19 @@ class PayloadUpload {
   }
 
  private:
-  void append_payload(ByteView bytes) {
-    payload_.append_bytes(bytes);
-    chain_builder_.append_bytes(bytes);
-    for (const ChainState& state : chain_builder_.take_begin_states()) chain_.append_bytes(state);
+  void append_states(const Fragment& part) {
+    chain_parts_.append_bytes(part.begin_state);
+    for (const ChainState& state : part.inner_states) chain_parts_.append_bytes(state);
   }
 
   ObjectStore& store_;
-  SequentialUpload payload_{store_, "payload"};
-  SequentialUpload chain_{store_, "chain"};
-  HashChainBuilder chain_builder_{kMinimumSegmentBytes};
+  ObjectUpload payload_{store_, "payload"};
+  ObjectUpload chain_{store_, "chain"};
+  ChunkAssembler chain_parts_{kMinimumPartBytes, [this](std::uint64_t offset, ByteView part) {
+                                chain_.write_part(offset, part);
+                                chain_parts_.set_chunk_bytes(locate_part(offset + part.size()).size_bytes);
+                              }};
+  ChunkPipeline chunks_;
 };
 
 void read_any_location(ObjectStore& store, const Content& content, const std::string& object,
@@ -194,14 +218,15 @@ void verify_shard_payload(ObjectStore& store, const Content& content, const std:
 
 EncodedFile store_shard_payload(ObjectStore& store, const ByteSource& source, EncoderOptions options,
                                 Content& content, ShardWriteGuard& guard) {
+  const int thread_count = options.thread_count;
   return store_encoded_shard(store, create_block_encoder(std::cref(source), std::move(options)), content,
-                             guard)
+                             guard, thread_count)
       .file;
 }
 
 EncodedShard store_encoded_shard(ObjectStore& store, const ShardEncoder& encoder, Content& content,
-                                 ShardWriteGuard& guard) {
-  return PayloadUpload(store).encode_and_store(encoder, content, guard);
+                                 ShardWriteGuard& guard, int thread_count) {
+  return PayloadUpload(store, thread_count).encode_and_store(encoder, content, guard);
 }
 
 RangeReader open_shard_payload(ObjectStore& store, const Content& content, const std::string& object) {

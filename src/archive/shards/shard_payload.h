@@ -10,8 +10,9 @@ namespace obt {
 // Encodes and stores the file, and completes `content`. Storing an equal payload again repairs it.
 EncodedFile store_shard_payload(ObjectStore& store, const ByteSource& source, EncoderOptions options,
                                 Content& content, ShardWriteGuard& guard);
+// With a thread_count above 1, hashing and writing overlap the encoding.
 EncodedShard store_encoded_shard(ObjectStore& store, const ShardEncoder& encoder, Content& content,
-                                 ShardWriteGuard& guard);
+                                 ShardWriteGuard& guard, int thread_count = 0);
 
 // These throw kNotFound if the store lacks the payload. Only the first and the last verify what they read.
 // `object` is the shard's name, whose record may contain the payload. Checkpoints and deltas need none.

@@ -72,7 +72,7 @@ Content store_shard(ObjectStore& store, const ShardUpload& upload, const ShardEn
   ShardEntry entry{upload.object, {.is_directory = upload.is_directory}, upload.time};
   std::optional<ShardWriteGuard> guard(std::in_place, store);
   std::optional<ShardWriteGuard> checkpoint_guard;
-  EncodedShard encoded = store_encoded_shard(store, encoder, entry.content, *guard);
+  EncodedShard encoded = store_encoded_shard(store, encoder, entry.content, *guard, upload.thread_count);
   const bool is_encoded_twice = encoded.has_uncoded_floats;  // The tensors begin after the sample.
   if (is_encoded_twice) {
     Content checkpoint = entry.content;

@@ -3,6 +3,8 @@
 
 namespace obt {
 
+void retain_freed_memory();  // For a process that keeps allocating large buffers.
+
 // Tunes the allocator for fragment buffers, raises the descriptor limit, and turns SIGPIPE and SIGXFSZ into
 // errors of the system call.
 void apply_process_settings();

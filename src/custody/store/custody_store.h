@@ -4,6 +4,7 @@
 #include "base/core/event_loop.h"
 #include "base/core/file_system.h"
 #include "base/wire/stored_value.h"
+#include "format/manifest/file_slices.h"
 #include "format/manifest/hash_chain.h"
 
 namespace obt {
@@ -47,6 +48,7 @@ class IngestWriter {
   // Valid after finish_writing(), on any thread.
   virtual PayloadDescriptor get_descriptor() const = 0;
   virtual Sha256Digest get_sha256() const = 0;
+  virtual const SliceStates& get_slice_states() const = 0;  // Of the payload.
 };
 
 // Blocking, thread-safe access for worker threads to ranges that are durable.

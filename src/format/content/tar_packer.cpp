@@ -77,8 +77,12 @@ std::uint64_t TarPacker::compute_size_bytes() const {
   return size_bytes;
 }
 
-void TarPacker::write_archive(const ByteSink& sink) const {
-  visit_layout(sink, [&](const TarEntry& entry) { write_content(entry, sink); });
+void TarPacker::write_parts(const ByteSink& sink, const FileWriter& write_large_file) const {
+  visit_layout(sink, [&](const TarEntry& entry) {
+    if (!write_large_file || entry.size_bytes < kMinimumDirectFileBytes) return write_content(entry, sink);
+    if (!file_system_.get_status(root_ / entry.path)) throw make_change_error(root_ / entry.path);
+    write_large_file(root_ / entry.path, entry.size_bytes);
+  });
   check_entries();
   sink(kTarTrailer);
 }

@@ -43,7 +43,10 @@ class TarPacker {
   std::uint64_t compute_size_bytes() const;
   // Passes exactly compute_size_bytes() bytes to `sink`. If the directory has changed since it was listed, it
   // throws kInvalidArgument before the last byte.
-  void write_archive(const ByteSink& sink) const;
+  void write_archive(const ByteSink& sink) const { write_parts(sink, /*write_large_file=*/{}); }
+  // The same, but write_large_file supplies the content of each file of at least kMinimumDirectFileBytes.
+  using FileWriter = std::function<void(const Path& path, std::uint64_t size_bytes)>;
+  void write_parts(const ByteSink& sink, const FileWriter& write_large_file) const;
   // The same bytes and errors, read straight into the caller's buffers. The packer must outlive the source.
   ByteSource create_source() const;
   void write_range(Range range, const ByteSink& sink) const;  // Reads only the files that `range` covers.

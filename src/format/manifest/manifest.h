@@ -63,13 +63,15 @@ struct Content {
   std::string base_origin;  // HeldBase::origin, unless `base` is a file of the delta's own stream.
   // Of a pull: the payloads that the orbital node may request instead.
   std::vector<PayloadVariant> alternatives;
+  // Of a push: the states of the file's SHA-256 between its slices. They are only a hint; see file_slices.h.
+  std::vector<ChainState> slice_states;
   Bytes unknown_fields;
 
   const std::string& get_origin() const { return origin.empty() ? encoded_origin : origin; }
   bool operator==(const Content&) const = default;
   OBT_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256, segment_bytes,
              verbatim_bytes, base, can_be_base, oldest_base_sequence, origin, encoded_origin, base_origin,
-             alternatives)
+             alternatives, slice_states)
   OBT_VERSION_1_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256,
                        segment_bytes)
 };

@@ -57,7 +57,7 @@ ExitStatus put_data_set(ClientSession& session, const Path& directory, std::stri
         is_stored_intact(client, shards.at(object)))
       return;
     const Upload upload = open_upload(path);
-    client.put_shard(object, /*is_directory=*/false, upload.size_bytes, upload.source);
+    client.put_shard(object, /*is_directory=*/false, upload.size_bytes, upload.source, upload.local_source);
     ++stored_count;
   });
   const std::size_t unchanged_count = files.size() - stored_count;

@@ -9,7 +9,9 @@
 
 #include "base/core/parallel_jobs.h"
 #include "base/platform/posix_file_system.h"
+#include "base/platform/process_settings.h"
 #include "base/platform/signal_descriptor.h"
+#include "format/content/chunk_pipeline.h"
 #include "format/content/tar_packer.h"
 #include "format/content/tar_unpacker.h"
 #include "format/manifest/hash_chain.h"
@@ -74,48 +76,69 @@ class DownloadDirectory {
   bool is_kept_ = false;
 };
 
-// Passes a file's bytes to a sink, and continues at the same offset when the connection breaks.
+// Hashes and writes a file's bytes, and continues at the same offset when the connection breaks.
 class Download {
  public:
-  Download(ApiClient& client, const Json& transfer) : client_(client), transfer_(transfer) {}
+  using RangeWriter = std::function<void(std::uint64_t offset, ByteView bytes)>;
 
-  std::uint64_t get_offset() const { return offset_; }
-  void skip_bytes(ByteView bytes) {
-    hasher_.append_bytes(bytes);
-    offset_ += bytes.size();
+  // The first stored_bytes are only hashed. They must come from skip_bytes().
+  Download(ApiClient& client, const Json& transfer, std::uint64_t stored_bytes,
+           const RangeWriter& write_range)
+      : client_(client), transfer_(transfer), chunks_({.write_chunk = [=](const Fragment& chunk) {
+          const std::uint64_t offset = std::max(chunk.offset, stored_bytes);
+          if (offset < chunk.get_range().end)
+            write_range(offset, chunk.data.get_view().subspan(offset - chunk.offset));
+        }}) {
+    retain_freed_memory();
   }
 
-  void fetch_remainder(const ByteSink& sink, const std::function<bool()>& is_cancelled) {
+  std::uint64_t get_offset() const { return chunks_.get_size(); }
+  void skip_bytes(ByteView bytes) { chunks_.append_bytes(bytes); }
+
+  // Writes the received bytes even if it throws.
+  void fetch_remainder(const std::function<bool()>& is_cancelled) {
+    std::exception_ptr error;
+    for (const BlockingJob& step : std::to_array<BlockingJob>(
+             {[&] { receive_remainder(is_cancelled); }, [&] { chunks_.finish_stream(); }})) {
+      try {
+        step();
+      } catch (const Error&) {
+        if (!error) error = std::current_exception();
+      }
+    }
+    if (error) std::rethrow_exception(error);
+  }
+
+  bool is_intact() const { return transfer_["sha256"] == format_hex(chunks_.get_digest()); }
+  void check_digest() const {
+    if (is_intact()) return;
+    throw Error(ErrorCode::kMalformedData, "{} is corrupt: sha256={}, expected {}",
+                transfer_.value("path", transfer_.value("name", transfer_.value("object", ""))),
+                format_hex(chunks_.get_digest()), transfer_["sha256"].get<std::string>());
+  }
+
+ private:
+  void receive_remainder(const std::function<bool()>& is_cancelled) {
     std::optional<MonotonicTime> deadline;
     std::uint64_t retry_offset = 0;
-    while (offset_ == 0 || offset_ < transfer_["size_bytes"]) {
+    while (get_offset() == 0 || get_offset() < transfer_["size_bytes"]) {
       try {
-        return client_.download_content(transfer_, offset_, [&](ByteView bytes) {
-          sink(bytes);
-          skip_bytes(bytes);
+        return client_.download_content(transfer_, get_offset(), [&](ByteView bytes) {
+          chunks_.append_bytes(bytes);
           deadline = std::chrono::steady_clock::now() + kReconnectTimeout;
         });
       } catch (const ProxyUnavailableError&) {
         // The proxy may answer /health itself, so the request is repeated until the deadline.
         if (!deadline || !wait_for_node(*deadline, is_cancelled)) throw;
       } catch (const Error& error) {
-        if (error.get_code() != ErrorCode::kUnavailable || !deadline || offset_ == retry_offset ||
+        if (error.get_code() != ErrorCode::kUnavailable || !deadline || get_offset() == retry_offset ||
             !wait_for_node(*deadline, is_cancelled))
           throw;
-        retry_offset = offset_;
+        retry_offset = get_offset();
       }
     }
   }
 
-  bool is_intact() const { return transfer_["sha256"] == format_hex(hasher_.get_digest()); }
-  void check_digest() const {
-    if (is_intact()) return;
-    throw Error(ErrorCode::kMalformedData, "{} is corrupt: sha256={}, expected {}",
-                transfer_.value("path", transfer_.value("name", transfer_.value("object", ""))),
-                format_hex(hasher_.get_digest()), transfer_["sha256"].get<std::string>());
-  }
-
- private:
   bool wait_for_node(MonotonicTime deadline, const std::function<bool()>& is_cancelled) {
     while (!is_cancelled() && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(kReconnectInterval);
@@ -126,23 +149,25 @@ class Download {
 
   ApiClient& client_;
   const Json& transfer_;
-  Sha256Hasher hasher_;
-  std::uint64_t offset_ = 0;
+  ChunkPipeline chunks_;
 };
 
 // Appends to what an earlier run has left in `path`.
 void complete_file(ApiClient& client, const Json& transfer, DownloadDirectory& staging, const Path& path) {
   PosixFileSystem file_system;
   const auto file = file_system.open_file(path, OpenMode::kCreateIfMissing, CacheMode::kBuffered);
-  Download download(client, transfer);
+  // An archive is read again to unpack it, so it stays in the page cache.
+  BulkWriter direct_file(file_system, path);
+  Download download(client, transfer, file->get_size(), [&](std::uint64_t offset, ByteView bytes) {
+    transfer["is_directory"] == true ? file->write_at(offset, bytes) : direct_file.write_at(offset, bytes);
+  });
   BulkReader(file_system, path, CacheMode::kBuffered).read_to_end([&](ByteView bytes) {
     download.skip_bytes(bytes);
   });
   const bool is_resumed = download.get_offset() > 0;
   if (is_resumed) fmt::print(stderr, "obt: resuming the download at offset {}\n", download.get_offset());
   try {
-    download.fetch_remainder([&](ByteView bytes) { file->write_at(download.get_offset(), bytes); },
-                             [&] { return staging.is_interrupted(); });
+    download.fetch_remainder([&] { return staging.is_interrupted(); });
   } catch (const Error& error) {
     if (download.get_offset() == 0 || error.get_code() == ErrorCode::kNotFound || !staging.is_resumable())
       throw;
@@ -234,8 +259,9 @@ void check_destination(const Path& destination, const Json& file, bool should_re
 ExitStatus fetch_file(ClientSession& session, Json file, const std::string& name, const Path& target,
                       bool should_replace) {
   if (target == "-") {
-    Download download(session.client, file);
-    download.fetch_remainder(write_standard_output, [] { return false; });
+    Download download(session.client, file, /*stored_bytes=*/0,
+                      [](std::uint64_t, ByteView bytes) { write_standard_output(bytes); });
+    download.fetch_remainder([] { return false; });
     download.check_digest();
     return ExitStatus::kSuccess;
   }

@@ -1,10 +1,8 @@
 #include "programs/cli/source_version.h"
 
 #include <fcntl.h>
-#include <isa-l/crc64.h>
 #include <linux/magic.h>
 #include <sys/inotify.h>
-#include <sys/vfs.h>
 
 #include <algorithm>
 #include <csignal>
@@ -19,20 +17,6 @@ namespace {
 // the connection times out. The tail suffices for 18 hours.
 constexpr std::uint64_t kTailBytes = 64 * kKibibyte;
 constexpr Duration kTailByteInterval = 1s;
-
-std::uint32_t read_file_system_type(int descriptor) {
-  struct statfs status {};
-  fstatfs(descriptor, &status);
-  return status.f_type;
-}
-
-bool is_on_local_file_system(int descriptor) {
-  constexpr std::uint32_t kZfsMagic = 0x2fc12fc1;
-  constexpr std::array<std::uint32_t, 7> kLocalTypes = {
-      EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,       BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
-      TMPFS_MAGIC,      OVERLAYFS_SUPER_MAGIC, kZfsMagic};
-  return std::ranges::count(kLocalTypes, read_file_system_type(descriptor)) > 0;
-}
 
 struct stat read_source_status(int descriptor) {
   struct stat status {};
@@ -181,10 +165,6 @@ std::uint32_t WriteDetector::read_event_mask(const FileVersion& version) {
 
 FileDescriptor open_source_file(const Path& path) {
   return {open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC), "open " + path.string()};
-}
-
-std::uint64_t compute_crc64(ByteView bytes, std::uint64_t previous_crc) {
-  return crc64_ecma_refl(previous_crc, bytes.data(), bytes.size());
 }
 
 std::uint64_t compute_source_crc64(const ByteSource& source) {

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/platform/file_descriptor.h"
+#include "base/platform/source_file.h"
 
 namespace obt {
 
@@ -55,7 +56,6 @@ class WriteDetector {
 
 FileDescriptor open_source_file(const Path& path);
 
-std::uint64_t compute_crc64(ByteView bytes, std::uint64_t previous_crc);
 std::uint64_t compute_source_crc64(const ByteSource& source);  // Reads it to its end.
 
 // Delivers the size_bytes of `source`, but the last only once `second_source` has given the same checksum.

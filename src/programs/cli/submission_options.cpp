@@ -70,7 +70,7 @@ Json push_upload(ApiClient& client, const Upload& upload, Submission submission)
   if (submission.name.empty()) submission.name = upload.name;
   submission.is_directory = upload.is_directory;
   submission.size_bytes = upload.size_bytes;
-  Json transfer = client.push_file(submission, upload.source);
+  Json transfer = client.push_file(submission, upload.source, upload.local_source);
   if (transfer.contains("notice")) fmt::print(stderr, "obt: {}\n", transfer["notice"].get<std::string>());
   return transfer;
 }

@@ -191,8 +191,8 @@ ExitStatus run_pull(ClientSession& session, const SubmitOptions& options) {
 ExitStatus run_put(ClientSession& session, const SubmitOptions& options) {
   if (options.is_data_set) return put_data_set(session, options.path, options.name);
   const Upload upload = open_upload(options.path);
-  const Json shard =
-      session.client.put_shard(options.name, upload.is_directory, upload.size_bytes, upload.source);
+  const Json shard = session.client.put_shard(options.name, upload.is_directory, upload.size_bytes,
+                                              upload.source, upload.local_source);
   session.print_result(shard, format_table({{"object", shard["object"]},
                                             {"size", format_bytes(shard["size_bytes"])},
                                             {"size on uplink", format_bytes(shard["payload_bytes"])},

@@ -33,9 +33,22 @@ class FileReader {
     if (requested_size == 0) return 0;
     const std::size_t size = check_system_call(read(file_.get(), buffer.data(), requested_size), operation_);
     if (remaining_bytes_) *remaining_bytes_ -= size;
-    if ((size == 0 || remaining_bytes_ == 0) && has_changed()) throw_source_changed(name_);
-    if (remaining_bytes_ == 0) detector_.remove_watches();
+    if (size == 0 && remaining_bytes_ > 0) throw_source_changed(name_);
+    if (size == 0 || remaining_bytes_ == 0) check_version();
     return size;
+  }
+
+  bool is_local() const { return remaining_bytes_ && is_local_regular_file(file_.get()); }
+
+  void write_parts(const ByteSink& /*write_bytes*/, const FileRangeSink& write_file) const {
+    const std::uint64_t offset = lseek(file_.get(), 0, SEEK_CUR);
+    write_file(file_.get(), {offset, offset + *remaining_bytes_});
+  }
+
+  void check_version() {
+    if (S_ISREG(version_.status.st_mode) && detector_.has_changed(version_, file_.get()))
+      throw_source_changed(name_);
+    detector_.remove_watches();
   }
 
   bool needs_second_read() const { return remaining_bytes_ && !are_writes_timestamped(file_.get()); }
@@ -51,11 +64,6 @@ class FileReader {
   }
 
  private:
-  bool has_changed() {
-    return remaining_bytes_ > 0 ||
-           (S_ISREG(version_.status.st_mode) && detector_.has_changed(version_, file_.get()));
-  }
-
   FileDescriptor file_;
   std::string name_;
   std::string operation_;
@@ -74,6 +82,8 @@ class DirectoryReader {
       const FileDescriptor file = open_source_file(path / entry.path);
       versions_.emplace_back(path / entry.path, detector_.watch_file(file.get()));
       needs_second_read_ = needs_second_read_ || !are_writes_timestamped(file.get());
+      if (entry.size_bytes >= kMinimumDirectFileBytes)
+        is_local_ = is_local_ && is_local_regular_file(file.get());
     }
   }
 
@@ -84,13 +94,22 @@ class DirectoryReader {
   std::size_t read_bytes(MutableByteView buffer) {
     const std::size_t size = source_(buffer);
     remaining_bytes_ -= size;
-    if (size == 0 || remaining_bytes_ > 0) return size;
-    // The packer compares modification times, which a writer can set back.
+    if (size > 0 && remaining_bytes_ == 0) check_version();
+    return size;
+  }
+
+  bool is_local() const { return is_local_; }
+
+  void write_parts(const ByteSink& write_bytes, const FileRangeSink& write_file) const {
+    write_archive_parts(packer_, write_bytes, write_file);
+  }
+
+  // The packer compares modification times, which a writer can set back.
+  void check_version() {
     for (const auto& [path, version] : versions_) {
       if (detector_.has_changed(version, open_source_file(path).get())) throw_source_changed(path);
     }
     detector_.remove_watches();
-    return size;
   }
 
  private:
@@ -101,28 +120,44 @@ class DirectoryReader {
   WriteDetector detector_;
   std::vector<std::pair<std::string, FileVersion>> versions_;  // By path.
   bool needs_second_read_ = false;
+  bool is_local_ = true;
 };
 
 template <typename Reader>
-ByteSource create_checked_source(const std::shared_ptr<Reader>& reader, const Path& path) {
-  ByteSource source = std::bind_front(&Reader::read_bytes, reader);
-  if (!reader->needs_second_read()) return source;
-  return create_rereading_source(source, reader->create_second_source(), *reader->get_remaining_bytes(),
-                                 path);
+Upload create_upload(const std::shared_ptr<Reader>& reader, const Path& path, const Path& name) {
+  Upload upload{name, std::is_same_v<Reader, DirectoryReader>, reader->get_remaining_bytes(),
+                std::bind_front(&Reader::read_bytes, reader)};
+  const bool needs_second_read = reader->needs_second_read();
+  if (needs_second_read)
+    upload.source =
+        create_rereading_source(upload.source, reader->create_second_source(), *upload.size_bytes, path);
+  if (!reader->is_local()) return upload;
+  const auto confirm_content = [=](std::uint64_t crc) {
+    reader->check_version();
+    if (needs_second_read && compute_source_crc64(reader->create_second_source()) != crc)
+      throw_source_changed(path);
+  };
+  upload.local_source = {std::bind_front(&Reader::write_parts, reader), confirm_content, needs_second_read};
+  return upload;
 }
 
 Upload open_file_upload(FileDescriptor file, const Path& path) {
-  const auto reader = std::make_shared<FileReader>(std::move(file), path);
-  return {path.filename(), false, reader->get_remaining_bytes(), create_checked_source(reader, path)};
+  return create_upload(std::make_shared<FileReader>(std::move(file), path), path, path.filename());
 }
 
 Upload open_directory_upload(const Path& path) {
-  const auto reader = std::make_shared<DirectoryReader>(path);
   const Path name = (std::filesystem::absolute(path) / "").lexically_normal().parent_path().filename();
-  return {name, true, reader->get_remaining_bytes(), create_checked_source(reader, path)};
+  return create_upload(std::make_shared<DirectoryReader>(path), path, name);
 }
 
 }  // namespace
+
+void write_archive_parts(const TarPacker& packer, const ByteSink& write_bytes,
+                         const FileRangeSink& write_file) {
+  packer.write_parts(write_bytes, [&](const Path& path, std::uint64_t size_bytes) {
+    write_file(open_source_file(path).get(), {0, size_bytes});
+  });
+}
 
 Upload open_upload(const Path& path) {
   if (path == "-") return open_file_upload(FileDescriptor(dup(STDIN_FILENO), "read standard input"), "stdin");

@@ -26,6 +26,18 @@ void wait_for_new_change_time(const Path& directory) {
   for (const auto start_time = read_file_clock(); read_file_clock() == start_time;) continue;
 }
 
+// Reads the upload as a node on the same machine does. Returns the CRC that the node would report.
+std::uint64_t read_local_source(const LocalSource& source) {
+  std::uint64_t crc = 0;
+  source.write_parts([&](ByteView bytes) { crc = compute_crc64(bytes, crc); },
+                     [&](int descriptor, Range range) {
+                       Bytes bytes(range.size());
+                       EXPECT_EQ(pread(descriptor, bytes.data(), bytes.size(), range.begin), bytes.size());
+                       crc = compute_crc64(bytes, crc);
+                     });
+  return source.needs_crc ? crc : 0;
+}
+
 // The parameter says whether the upload is the file's directory.
 class MappedUploadTest : public testing::TestWithParam<bool> {
  protected:
@@ -67,6 +79,14 @@ TEST_P(MappedUploadTest, SucceedsIfTheMappingIsIdle) {
   EXPECT_EQ(bytes_.size(), *upload_.size_bytes);
   EXPECT_EQ(std::ranges::count(bytes_, 1), kFileBytes);
   EXPECT_EQ(upload_.source(bytes_), 0);
+}
+
+TEST_P(MappedUploadTest, LocalBodyIsConfirmedOnlyIfTheMappingIsIdle) {
+  if (!upload_.local_source) GTEST_SKIP() << path_ << " is not on a local file system";
+  const std::uint64_t crc = read_local_source(*upload_.local_source);
+  EXPECT_NO_THROW(upload_.local_source->confirm_content(crc));
+  mapping_[kFileBytes / 2] = 2;
+  EXPECT_THROW(upload_.local_source->confirm_content(crc), Error);
 }
 
 INSTANTIATE_TEST_SUITE_P(FileOrDirectory, MappedUploadTest, testing::Bool());

@@ -175,6 +175,7 @@ class PayloadEncoder {
     IndexedPart states = pending_blocks_.front().hashing.get();
     auto [block, entry, saved_bytes] = pending_blocks_.front().encoding.get();
     pending_blocks_.pop_front();
+    for (const auto& [offset, state] : states.states) file_.slice_states.add_state(offset, state);
     if (block.header.method == BlockMethod::kZstd) file_.zstd_body_bytes += block.body.size();
     pending_bytes_ -= entry.size_bytes;
     file_.uses_base |= uses_base(block.header.method);

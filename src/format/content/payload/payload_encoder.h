@@ -4,6 +4,7 @@
 
 #include "format/content/bulk_file.h"
 #include "format/content/payload/block_index.h"
+#include "format/manifest/file_slices.h"
 #include "format/manifest/hash_chain.h"
 #include "format/manifest/manifest.h"
 
@@ -35,6 +36,7 @@ struct EncodedFile {
   std::uint64_t size_bytes = 0;
   std::uint64_t verbatim_bytes = 0;    // The payload starts with this much of the file, and then has blocks.
   std::optional<Sha256Digest> sha256;  // Absent if the payload is the file.
+  SliceStates slice_states;            // Those after verbatim_bytes.
   bool uses_base = false;
   std::uint64_t zstd_body_bytes = 0;
   std::vector<IndexedBlock> index;  // Empty unless the file can be a base.

@@ -314,19 +314,25 @@ Upload CheckpointOutbox::open_data(const OutboxEntry& entry) const {
   if (file_system_.get_status(path).value_or(FileStatus()).is_directory) {
     const auto packer = std::make_shared<TarPacker>(file_system_, path);
     packer->set_executable_paths(entry.record.executable_paths);
-    return {.is_directory = true,
-            .size_bytes = packer->compute_size_bytes(),
-            .source = [packer, source = packer->create_source()](MutableByteView bytes) {
-              return source(bytes);
-            }};
+    return {
+        .is_directory = true,
+        .size_bytes = packer->compute_size_bytes(),
+        .source = [packer, source = packer->create_source()](MutableByteView bytes) { return source(bytes); },
+        .local_source = LocalSource{[packer](const ByteSink& write_bytes, const FileRangeSink& write_file) {
+          write_archive_parts(*packer, write_bytes, write_file);
+        }}};
   }
   const std::shared_ptr<File> file = file_system_.open_file(path, OpenMode::kRead, CacheMode::kBuffered);
   return {.size_bytes = file->get_size(),
-          .source = [file, offset = std::uint64_t{0}](MutableByteView bytes) mutable {
-            const std::size_t size = file->read_at(offset, bytes);
-            offset += size;
-            return size;
-          }};
+          .source =
+              [file, offset = std::uint64_t{0}](MutableByteView bytes) mutable {
+                const std::size_t size = file->read_at(offset, bytes);
+                offset += size;
+                return size;
+              },
+          .local_source = LocalSource{[path, file](const ByteSink&, const FileRangeSink& write_file) {
+            write_file(open_source_file(path).get(), {0, file->get_size()});
+          }}};
 }
 
 // The source throws instead of delivering its last bytes, so the node never accepts other content.
@@ -355,6 +361,16 @@ Upload CheckpointOutbox::open_verified_data(const OutboxEntry& entry) const {
     if (size == 0 || (remaining_bytes == 0 && crc != expected_crc)) throw DamagedEntryError(change_error);
     return size;
   };
+  upload.local_source = {
+      .write_parts = [=, write_parts = upload.local_source->write_parts](
+                         const auto&... sinks) { run_read([&] { write_parts(sinks...); }); },
+      .confirm_content =
+          [=, expected_crc = entry.record.crc64](std::uint64_t crc) {
+            if (crc != expected_crc) throw DamagedEntryError(change_error);
+          },
+      .needs_crc = true};
+  if (!is_on_local_file_system(open_source_file(get_data_path(entry.index)).get()))
+    upload.local_source.reset();
   return upload;
 }
 

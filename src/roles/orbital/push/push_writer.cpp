@@ -26,6 +26,9 @@ void PushWriter::write_file(const ByteSource& source, const StorageRequester& re
     return;
   }
   describe_payload(content_, file_, payload_bytes_, payload_->get_sha256());
+  file_.slice_states.add_prefix(payload_->get_slice_states(),
+                                file_.sha256 ? file_.verbatim_bytes : file_.size_bytes);
+  content_.slice_states = file_.slice_states.list_states(file_.size_bytes);
 }
 
 bool PushWriter::set_source_closer(std::function<void()> close_source) {
