@@ -10,10 +10,11 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from fleet_api import Fleet, create_host_parser
+from fleet_api import Fleet, create_host_parser, retry_request
 from fleet_records import Recorder
 
 LAYER_BYTES = 2048 * 2048 * 14
+START_TIMEOUT_SECONDS = 60
 STREAM = "checkpoints"
 
 
@@ -23,6 +24,7 @@ def build_generator_command(fleet: Fleet, node: str, options: argparse.Namespace
 
 
 def push_checkpoint(fleet: Fleet, node: str, options: argparse.Namespace, recorder: Recorder) -> None:
+    retry_request(lambda: fleet.send_request(node, "GET", "/v1/status"), time.time() + START_TIMEOUT_SECONDS)
     start_time = time.time()
     command = fleet.build_command(
         node, "push", "-", "--name", "model.safetensors", "--stream", STREAM, "--json"

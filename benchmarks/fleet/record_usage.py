@@ -82,8 +82,8 @@ def main() -> None:
         for node in nodes:
             with contextlib.suppress(UnavailableError):
                 status = fleet.send_request(node, "GET", "/v1/status")
-                problem_codes = sorted({problem["code"] for problem in status["problems"]})
-                changes = {"problems": ("problems", {"codes": problem_codes})} | {
+                problem_kinds = sorted({problem["kind"] for problem in status["problems"]})
+                changes = {"problems": ("problems", {"kinds": problem_kinds})} | {
                     transfer["id"]: ("progress", summarize_transfer(transfer))
                     for transfer in status["transfers"]
                 }

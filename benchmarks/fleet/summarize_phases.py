@@ -122,7 +122,12 @@ def print_push_states(timelines: list[Timeline], end_time: float) -> None:
 
 def print_usage(records: RecordsByKind, start_time: float, end_time: float) -> None:
     print_header(
-        "Hosts, up to the 90%", "Cores busy, %", "Disk busy, %", "In; out, Gbit/s", "CPU s/GB, by program"
+        "Hosts, up to the 90%",
+        "Cores busy, %",
+        "Withheld, %",
+        "Disk busy, %",
+        "In; out, Gbit/s",
+        "CPU s/GB, by program",
     )
     file_gigabytes = sum(checkpoint["size_bytes"] for checkpoint in records["checkpoint"]) / 1e9
     for role, role_samples in group_records(records["usage"], "role").items():
@@ -130,9 +135,11 @@ def print_usage(records: RecordsByKind, start_time: float, end_time: float) -> N
         program_seconds: Counter[str] = Counter()
         hosts = group_records(role_samples, "host")
         for all_samples in hosts.values():
-            first, *_, last = (sample for sample in all_samples if start_time <= sample["time"] <= end_time)
+            samples = [sample for sample in all_samples if start_time - 2 <= sample["time"] <= end_time]
+            first, last = samples[0], samples[-1]
             scales = {
                 "busy_s": 100 / first["core_count"],
+                "steal_s": 100 / first["core_count"],
                 "disk_s": 100,
                 "received_bytes": 8e-9,
                 "sent_bytes": 8e-9,
@@ -141,15 +148,15 @@ def print_usage(records: RecordsByKind, start_time: float, end_time: float) -> N
                 rates.setdefault(key, []).append(
                     scale * (last[key] - first[key]) / (last["time"] - first["time"])
                 )
-            for name in {name for sample in all_samples for name in sample["program_s"]}:
-                values = [sample["program_s"].get(name, 0) for sample in all_samples]
+            for name in {name for sample in samples for name in sample["program_s"]}:
+                values = [sample["program_s"].get(name, 0) for sample in samples]
                 program_seconds[name] += max(values) - values[0]
         cells = [f"{statistics.mean(values):.3g} ({max(values):.3g})" for values in rates.values()]
         programs = ", ".join(
             f"{name} {seconds / file_gigabytes:.1f}" for name, seconds in program_seconds.most_common(4)
         )
-        print_row(f"{len(hosts)} {role}", *cells[:2], "; ".join(cells[2:]), programs)
-    print("\nMeans over the hosts, with the busiest host in parentheses. CPU times cover the whole record.")
+        print_row(f"{len(hosts)} {role}", *cells[:3], "; ".join(cells[3:]), programs)
+    print("\nMeans over the hosts, with the busiest host in parentheses.")
 
 
 def print_last_pushes(timelines: list[Timeline], start_time: float) -> None:
@@ -178,7 +185,7 @@ def main() -> None:
     print_push_states(timelines, end_time)
     print_usage(records, start_time, end_time)
     print_last_pushes(timelines, start_time)
-    print("\nProblems:", sorted({code for record in records["problems"] for code in record["codes"]}))
+    print("\nProblems:", sorted({kind for record in records["problems"] for kind in record["kinds"]}))
     print("Files equal to their source:", dict(Counter(record["is_equal"] for record in records["check"])))
 
 
