@@ -66,6 +66,29 @@ paths:
         - $ref: "#/components/parameters/priority"
         - $ref: "#/components/parameters/idempotency_key"
       responses: *submission_responses
+  /v1/data_sets:
+    post:
+      summary: Request every shard below the prefix `name`, which ends with a slash, on an archive node.
+      description: An error may come with `pull_counts` and `transfers`, which then say what was accepted.
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/stream"
+        - {name: nodes, in: query, required: true, schema: {type: string}, description: "At most 256 destinations, separated by commas."}
+        - {name: limit, in: query, schema: {type: integer, default: 10000}, description: "If there are more pulls, `transfers` has only the refusals. 0: no limit."}
+        - $ref: "#/components/parameters/deadline"
+        - $ref: "#/components/parameters/if_infeasible"
+        - $ref: "#/components/parameters/priority"
+        - $ref: "#/components/parameters/idempotency_key"
+      responses:
+        "200":
+          description: The number of accepted pulls of each node, and the pulls in order.
+          content:
+            application/json:
+              schema:
+                properties:
+                  pull_counts: {type: object, additionalProperties: {type: integer}}
+                  transfers: {type: array, items: {$ref: "#/components/schemas/Transfer"}}
+        default: *error
   /v1/batches:
     post:
       summary: Submit small pushes and pulls in order, sharing their disk syncs.

@@ -17,8 +17,9 @@ TokenRole get_required_role(const ApiCall& call, std::string_view path) {
   if (call.request.method == "GET" || path == "/v1/transfers/{id}/verify") return TokenRole::kRead;
   const bool frees_inbox_space = call.node.get_self().role == Role::kOrbital &&
                                  is_any_of(path, {"/v1/transfers/{id}/delete", "/v1/prune"});
-  const bool is_submission = is_any_of(path, {"/v1/pushes", "/v1/pulls", "/v1/batches", "/v1/shards",
-                                              "/v1/transfers/{id}/abandon", "/v1/transfers/{id}/priority"});
+  const bool is_submission =
+      is_any_of(path, {"/v1/pushes", "/v1/pulls", "/v1/data_sets", "/v1/batches", "/v1/shards",
+                       "/v1/transfers/{id}/abandon", "/v1/transfers/{id}/priority"});
   return is_submission || frees_inbox_space ? TokenRole::kSubmit : TokenRole::kAdmin;
 }
 

@@ -130,6 +130,21 @@ QueryParameters ApiClient::format_batch_pull(const Submission& submission,
   return item;
 }
 
+void ApiClient::pull_data_set(const Submission& submission, std::span<const std::string> node_names,
+                              std::size_t transfer_limit, Json& result) {
+  const std::string path = "/v1/data_sets";
+  QueryParameters query = format_submission(submission);
+  query["nodes"] = fmt::format("{}", fmt::join(node_names, ","));
+  query["limit"] = std::to_string(transfer_limit);
+  HttpResult response = http_.perform_call(create_text_post({path, query}, ""));
+  Json document = Json::parse(response.body, nullptr, /*allow_exceptions=*/response.status == 200);
+  if (document.contains("transfers")) {
+    std::ranges::move(document["transfers"], std::back_inserter(result["transfers"]));
+    result["pull_counts"].update(document["pull_counts"]);
+  }
+  take_response_body(std::move(response), path);
+}
+
 Json ApiClient::put_shard(const std::string& object, bool is_directory,
                           std::optional<std::uint64_t> size_bytes, const ByteSource& source,
                           const std::optional<LocalSource>& local_source) {

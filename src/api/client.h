@@ -49,6 +49,11 @@ class ApiClient {
   static QueryParameters format_batch_push(const Submission& submission, ByteView content);
   static QueryParameters format_batch_pull(const Submission& submission,
                                            const std::string& orbital_node_name);
+  // Requests the shards below submission.name for each node. Adds the response's `transfers` and
+  // `pull_counts` to those of `result`, also if it throws. Above transfer_limit, unless that is 0, it lists
+  // only refusals.
+  void pull_data_set(const Submission& submission, std::span<const std::string> node_names,
+                     std::size_t transfer_limit, Json& result);
   Json put_shard(const std::string& object, bool is_directory, std::optional<std::uint64_t> size_bytes,
                  const ByteSource& source, const std::optional<LocalSource>& local_source = {});
   // Waits up to `timeout` for a final state or "failed", then returns the transfer in whatever state it has.

@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "api/handlers.h"
+#include "api/data_sets.h"
 #include "format/plan/crosslink_plan.h"
 #include "format/plan/plan_limits.h"
 #include "roles/gateway/pull/removed_node_restores.h"
@@ -51,6 +51,7 @@ HttpResponse abandon_transfer(const ApiCall& call) {
       return delete_published_file(call, file);
   }
   const TransferId id = call.get_transfer().id;
+  wait_for_ticket(call, id);
   const Abandonment request(id, call.token.name);
   auto status = call.request_status([&](Engine& engine, const auto&... callbacks) {
     targets_predecessors ? engine.abandon_predecessors(request, callbacks...)
@@ -70,6 +71,7 @@ HttpResponse abandon_transfer(const ApiCall& call) {
 HttpResponse set_priority(const ApiCall& call) {
   const TransferId id = call.get_transfer().id;
   const auto priority = parse_parameter(call.query, "priority", parse_integer<std::int32_t>);
+  wait_for_ticket(call, id);
   const auto status = call.request_status(
       [&](Engine& engine, const auto&... callbacks) { engine.set_priority(id, priority, callbacks...); });
   spdlog::info("event=priority_requested id={} priority={}", to_string(id), priority);

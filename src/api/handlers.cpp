@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "api/data_sets.h"
 #include "archive/recovery/archive_identity.h"
 #include "format/content/chunk_pipeline.h"
 
@@ -81,6 +82,7 @@ TransferStatus ApiCall::get_transfer() const {
   const bool is_archive = node.get_self().role == Role::kArchive;
   for (Duration elapsed = 0s;; elapsed += kCatchUpCheckInterval) {
     if (auto status = node.get_catalog().read_status(id)) return *std::move(status);
+    if (auto status = find_waiting_pull(*this, id)) return *std::move(status);
     if (!is_archive || elapsed >= kPropagationTimeout) break;
     std::this_thread::sleep_for(kCatchUpCheckInterval);
   }

@@ -73,6 +73,9 @@ HttpResponse revoke_token(const ApiCall& call);
 // batch_handler.cpp
 HttpResponse submit_batch(const ApiCall& call);
 
+// data_sets.cpp
+HttpResponse pull_data_set(const ApiCall& call);
+
 // status_handlers.cpp
 // Sets is_deleted if a visible file of this node's archive or inbox no longer exists.
 void mark_vanished_file(const ApiCall& call, TransferStatus& status);

@@ -28,6 +28,7 @@ const Route kRoutes[] = {
     {"GET", "/v1/links", list_links},
     {"POST", "/v1/pushes", push_file, list_submission_parameters({"directory", "keep_latest"})},
     {"POST", "/v1/pulls", pull_shard, list_submission_parameters({"node", "prefix"})},
+    {"POST", "/v1/data_sets", pull_data_set, list_submission_parameters({"nodes", "limit"})},
     {"POST", "/v1/batches", submit_batch},
     {"GET", "/v1/shards", show_shards, {"prefix", "name", "deleted", "verify"}},
     {"GET", "/v1/shards/content", download_shard, {"name"}},
@@ -83,7 +84,7 @@ void check_encryption(const NodeRuntime& node, const HttpRequest& request) {
 void log_request(const ApiCall& call, unsigned status) {
   const std::string& path = call.request.target.path;
   const bool is_change = call.request.method == "POST" && path != "/v1/pushes" && path != "/v1/pulls" &&
-                         path != "/v1/batches" && !path.ends_with("/verify");
+                         path != "/v1/batches" && path != "/v1/data_sets" && !path.ends_with("/verify");
   if (call.token.name.empty() || (!is_change && status != kForbidden)) return;
   spdlog::info("event=api_request token={} method={} target={} status={}", call.token.name,
                call.request.method, escape_text(format_target(call.request.target)), status);

@@ -1,6 +1,6 @@
 // Requests that read the catalog.
 
-#include "api/handlers.h"
+#include "api/data_sets.h"
 #include "api/node_json.h"
 #include "archive/status/status_text.h"
 #include "format/manifest/base_file.h"
@@ -107,7 +107,7 @@ void mark_vanished_file(const ApiCall& call, TransferStatus& status) {
 HttpResponse list_transfers(const ApiCall& call) {
   Overview overview = collect_overview(call);
   const CatalogQuery query = parse_transfer_query(call);
-  CatalogPage page = call.node.get_catalog().list_statuses(query);
+  CatalogPage page = list_all_statuses(call, query);
   call.node.get_catalog().remove_uncommitted_changes(page.statuses);
   std::erase_if(page.statuses, [&](const TransferStatus& status) {
     return !query.states.empty() && !query.states.contains(get_reported_state(status));
@@ -137,7 +137,10 @@ HttpResponse show_transfer(const ApiCall& call) {
   const TransferId id = parse_transfer_id(call.id_text);
   wait_while_connected(call, [&](Duration timeout) {
     const auto status = call.node.get_catalog().wait_for_outcome(id, timeout);
-    return !status || has_outcome(status->state);
+    if (status || timeout <= 0s) return !status || has_outcome(status->state);
+    if (!find_waiting_pull(call, id)) return !call.node.get_catalog().find_status(id);
+    std::this_thread::sleep_for(timeout);
+    return false;
   });
   std::vector statuses{call.get_transfer()};
   call.node.get_catalog().remove_uncommitted_changes(statuses);

@@ -82,7 +82,8 @@ void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const Arc
   copy_bases(copier, files);
   KeyList keys = list_keys(copier.get_source(), kSpillKey, 2);
   std::erase_if(keys, [&](const std::string& key) { return is_decided_chunk(logs, key); });
-  std::ranges::move(list_keys(copier.get_source(), kPlansKey, 1), std::back_inserter(keys));
+  for (const char* parent_key : {kPlansKey, kShardListsKey})
+    std::ranges::move(list_keys(copier.get_source(), parent_key, 1), std::back_inserter(keys));
   visit_in_parallel(keys, kRecordThreadCount,
                     [&](const std::string& key) { copier.run_job(key, [&] { copier.copy_record(key); }); });
   const auto copy_children = [&](const char* parent_key, const std::optional<Bytes>& substitute) {

@@ -95,6 +95,11 @@ void Catalog::record_inbox_deletions(std::span<const TransferStatus> files) {
   store_.request_commit([] {});
 }
 
+void Catalog::update_waiting_pull_count(std::uint64_t previous_count, std::uint64_t count) {
+  const auto lock = acquire_lock();
+  pending_counts_.by_state[TransferState::kQueued] += count - previous_count;
+}
+
 void Catalog::erase_status(const TransferId& id) {
   const auto lock = acquire_lock();
   erase_pending_status(id);

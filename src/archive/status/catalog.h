@@ -35,6 +35,8 @@ class Catalog {
   void set_status(TransferStatus status, bool is_tentative = false);
   void amend_status(TransferStatus status);  // Replaces a final status, without another event.
   void erase_status(const TransferId& id);   // Ignored if the transfer is final.
+  // The pulls of a data set that have no status yet count as queued.
+  void update_waiting_pull_count(std::uint64_t previous_count, std::uint64_t count);
   // Adds the deletion of inbox files to the journal, for a rebuild of the database.
   void record_inbox_deletions(std::span<const TransferStatus> files);
   // Calls back, possibly at once, when the final statuses of `ids` are in memory, however old they are.

@@ -12,7 +12,8 @@
 namespace obt {
 namespace {
 
-constexpr std::size_t kPullsPerBatch = 1000;
+constexpr std::size_t kNodesPerRequest = 64;
+constexpr std::size_t kMaximumPrintedPullCount = 10'000;
 
 // A needless put would make the shard the newest one for `prune --keep`.
 bool is_stored_intact(ApiClient& client, const Json& shard) {
@@ -67,21 +68,16 @@ ExitStatus put_data_set(ClientSession& session, const Path& directory, std::stri
   return ExitStatus::kSuccess;
 }
 
-void pull_data_set(ClientSession& session, const Submission& submission, const Json& shards,
-                   const std::string& node_name, Json& transfers) {
-  ShardProgress progress(node_name + ": requested", shards.size());
-  for (std::size_t index = 0; index < shards.size();) {
-    std::vector<QueryParameters> items;
-    for (; index < shards.size() && items.size() < kPullsPerBatch; ++index) {
-      Submission item = submission;
-      item.name = shards[index]["object"];
-      item.prefix_bytes = submission.name.size();
-      items.push_back(ApiClient::format_batch_pull(item, node_name));
-    }
-    const std::size_t expected_count = transfers.size() + items.size();
-    session.client.submit_batch(items, transfers);
-    if (transfers.size() < expected_count || transfers.back()["state"] == "refused") return;
-    progress.add_shards(items.size());
+void pull_data_set(ClientSession& session, const Submission& submission, const std::set<NodeId>& destinations,
+                   bool lists_all_transfers, Json& result) {
+  std::vector<std::string> names;
+  names.reserve(destinations.size());
+  for (const NodeId id : destinations) names.push_back(session.cluster.get_node(id).name);
+  for (std::size_t index = 0; index < names.size(); index += kNodesPerRequest) {
+    const auto batch = std::span(names).subspan(index, std::min(kNodesPerRequest, names.size() - index));
+    const std::size_t limit =
+        std::max<std::size_t>(kMaximumPrintedPullCount * batch.size() / names.size(), 1);
+    session.client.pull_data_set(submission, batch, lists_all_transfers ? 0 : limit, result);
   }
 }
 

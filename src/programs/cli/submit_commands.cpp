@@ -155,25 +155,29 @@ ExitStatus request_from_ground(ClientSession& session, const SubmitOptions& opti
   const auto wait_deadline = options.get_wait_deadline();
   const Submission submission = options.create_submission();
   const std::set<NodeId> destinations = parse_destinations(session.cluster, options.destinations);
-  const Json shards = options.name.ends_with('/') ? list_shards(session, options.name) : Json();
-  if (shards.is_array() && shards.empty())
-    throw Error(ErrorCode::kNotFound, "the archive has no shard below {}", options.name);
-  Json transfers = Json::array();
+  const bool is_data_set = options.name.ends_with('/');
+  Json result{{"transfers", Json::array()}};
+  if (is_data_set) result["pull_counts"] = Json::object();
+  Json& transfers = result["transfers"];
   const ExitStatus status = run_after_acceptance([&] {
-    for (const NodeId id : destinations) {
-      const std::string& name = session.cluster.get_node(id).name;
-      if (shards.is_null()) {
-        transfers.push_back(session.client.pull_shard(submission, name));
-      } else {
-        pull_data_set(session, submission, shards, name, transfers);
-      }
+    if (is_data_set) {
+      pull_data_set(session, submission, destinations, session.use_json || wait_deadline, result);
+    } else {
+      for (const NodeId id : destinations)
+        transfers.push_back(session.client.pull_shard(submission, session.cluster.get_node(id).name));
     }
-    return finish_ground_requests(session, transfers, wait_deadline, shards.is_array());
+    return finish_ground_requests(session, transfers, wait_deadline, is_data_set);
   });
-  if (!transfers.empty()) {
-    session.print_result({{"transfers", transfers}},
-                         format_transfer_table(transfers, std::chrono::system_clock::now()));
+  std::string text =
+      transfers.empty() ? "" : format_transfer_table(transfers, std::chrono::system_clock::now());
+  if (is_data_set) {
+    std::uint64_t pull_count = 0;
+    for (const Json& count : result["pull_counts"]) pull_count += count.get<std::uint64_t>();
+    if (pull_count > transfers.size())
+      text += fmt::format("Accepted {} pulls for {} nodes; `obt status` lists them.\n", pull_count,
+                          result["pull_counts"].size());
   }
+  if (!text.empty()) session.print_result(result, text);
   return status;
 }
 

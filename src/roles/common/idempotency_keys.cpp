@@ -42,6 +42,15 @@ std::string format_ground_request_key(const Submission& submission, NodeId desti
                      submission.idempotency_key);
 }
 
+std::string format_first_ground_key(const Submission& submission, NodeId destination) {
+  const std::string key = format_ground_request_key(submission, destination);
+  return submission.stream_prefixes.empty() ? key : format_stream_key(submission, key);
+}
+
+std::string format_replacement_key(const TransferId& replaced_id) {
+  return "replaces/" + to_string(replaced_id);
+}
+
 // A status moves from memory to the database, so they are searched in that order.
 std::optional<TransferStatus> read_key_holder(const Catalog& catalog, const std::string& stored_key) {
   if (std::optional<TransferStatus> holder = catalog.find_by_idempotency_key(stored_key)) return holder;
@@ -62,7 +71,7 @@ KeyResolution resolve_idempotency_key(const Catalog& catalog, const Submission& 
     if (!holder || (destination && holder->orbital_node != destination->id) ||
         (is_restricted && holder->stream != submission.stream))
       return false;
-    resolution.new_key = "replaces/" + to_string(holder->id);
+    resolution.new_key = format_replacement_key(holder->id);
     resolution.transfer = std::move(holder);
     return true;
   };

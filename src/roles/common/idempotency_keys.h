@@ -23,6 +23,9 @@ struct KeyResolution {
 
 // It depends only on the user's key, the destination's id and, in a data set, the shard's name.
 std::string format_ground_request_key(const Submission& submission, NodeId destination);
+// The stored key of the first ground request with that key, and of the one that follows a transfer.
+std::string format_first_ground_key(const Submission& submission, NodeId destination);
+std::string format_replacement_key(const TransferId& replaced_id);
 
 // These block and throw Error. They leave the transfer in the catalog's memory.
 std::optional<TransferStatus> read_key_holder(const Catalog& catalog, const std::string& stored_key);

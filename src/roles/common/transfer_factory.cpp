@@ -35,6 +35,25 @@ Manifest TransferFactory::create_manifest(NodeId orbital_node, Direction directi
           .submitted_by = submission.token_name == kNodeTokenName ? "" : submission.token_name};
 }
 
+Manifest TransferFactory::create_data_set_manifest(NodeId orbital_node, const Submission& submission,
+                                                   std::uint64_t pull_count) {
+  Submission pull = submission;
+  pull.name += "shard";  // A prefix is no valid name.
+  pull.prefix_bytes = submission.name.size();
+  Manifest manifest = create_manifest(orbital_node, Direction::kPull, pull);
+  manifest.name = submission.name;
+  last_nonce_ += pull_count;
+  // The ids ascend also with key hashes, unless their counter wraps around.
+  constexpr std::uint64_t kCounterEnd = kKeyedNonceBit >> 8 * kKeyHashBytes;
+  if (manifest.id.nonce % kCounterEnd + pull_count >= kCounterEnd) {
+    manifest.id.nonce += kCounterEnd - manifest.id.nonce % kCounterEnd;
+    last_nonce_ = manifest.id.nonce + pull_count;
+  }
+  // An id with a key hash keeps only 15 bits of the counter, so each data set needs a time of its own.
+  manifest.id.creation_ms = last_data_set_ms_ = std::max(manifest.id.creation_ms, last_data_set_ms_ + 1);
+  return manifest;
+}
+
 std::uint64_t TransferFactory::allocate_submission_index() {
   ++counters_.last_submission_index;
   put_node_record(context_.store, kCountersRecord, counters_);
@@ -47,6 +66,11 @@ TransferId embed_key_hash(TransferId id, const std::string& idempotency_key) {
   for (const std::uint8_t byte : std::span(digest).first(kKeyHashBytes))
     id.nonce = id.nonce << 8 | byte | kKeyedNonceBit;
   return id;
+}
+
+std::uint64_t count_ids_between(const TransferId& first, const TransferId& id) {
+  if ((id.nonce & kKeyedNonceBit) == 0) return id.nonce - first.nonce;
+  return ((id.nonce >> 8 * kKeyHashBytes) - first.nonce) % (kKeyedNonceBit >> 8 * kKeyHashBytes);
 }
 
 std::string derive_ground_request_key(const Manifest& request) {

@@ -201,6 +201,15 @@ void GatewayRole::submit_pull(NodeId orbital_node, const Submission& submission,
                                std::move(error_callback));
 }
 
+void GatewayRole::submit_data_set(NodeId orbital_node, const std::shared_ptr<DataSetRequest>& request,
+                                  StatusCallback callback, ErrorCallback error_callback) {
+  const Submission& submission = request->submission;
+  Manifest manifest =
+      factory_.create_data_set_manifest(orbital_node, submission, request->data_set.indices.count_bytes());
+  pulls_.submit_ground_request(std::move(manifest), submission, std::move(callback),
+                               std::move(error_callback), request);
+}
+
 void GatewayRole::abandon_transfer(const Abandonment& request, StatusCallback callback,
                                    ErrorCallback error_callback) {
   executor_.submit_command(

@@ -31,6 +31,9 @@ class GatewayRole final : public TransferEndpoint {
 
   void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
                    ErrorCallback error_callback) override;
+  void submit_data_set(NodeId orbital_node, const std::shared_ptr<DataSetRequest>& request,
+                       StatusCallback callback, ErrorCallback error_callback);
+  PullSource& get_pulls() { return pulls_; }
   void abandon_transfer(const Abandonment& request, StatusCallback callback,
                         ErrorCallback error_callback) override;
   void abandon_predecessors(const Abandonment& request, StatusCallback callback,

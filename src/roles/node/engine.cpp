@@ -106,6 +106,17 @@ class NodeEngine final : public Engine {
     get_endpoint("pull").submit_pull(orbital_node, submission, std::move(callback),
                                      std::move(error_callback));
   }
+  void submit_data_set(NodeId orbital_node, const std::shared_ptr<DataSetRequest>& request,
+                       StatusCallback callback, ErrorCallback error_callback) override {
+    get_role<GatewayRole>("pull", "an archive node")
+        .submit_data_set(orbital_node, request, std::move(callback), std::move(error_callback));
+  }
+  DataSetList list_data_sets() override {
+    return get_role<GatewayRole>("status", "an archive node").get_pulls().list_data_sets();
+  }
+  void request_ticket(const TransferId& id) override {
+    get_role<GatewayRole>("abandon", "an archive node").get_pulls().request_ticket(id);
+  }
   void abandon_transfer(const Abandonment& request, StatusCallback callback,
                         ErrorCallback error_callback) override {
     get_endpoint("abandon").abandon_transfer(request, std::move(callback), std::move(error_callback));

@@ -14,6 +14,8 @@
 
 namespace obt {
 
+struct DataSet;
+struct DataSetRequest;
 struct ShardUsage;
 
 struct EngineEnvironment {
@@ -79,6 +81,11 @@ class Engine {
   // On an orbital node, orbital_node is the node itself. On an archive node, this orders a shard for it.
   virtual void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
                            ErrorCallback error_callback) = 0;
+  // These three are for archive nodes only. See data_set.h. The status is that of the whole data set.
+  virtual void submit_data_set(NodeId orbital_node, const std::shared_ptr<DataSetRequest>& request,
+                               StatusCallback callback, ErrorCallback error_callback) = 0;
+  virtual std::vector<std::shared_ptr<const DataSet>> list_data_sets() = 0;
+  virtual void request_ticket(const TransferId& id) = 0;  // Commands apply only to pulls with tickets.
   // The status is final if this node can decide alone; otherwise its reason says that the request is pending.
   virtual void abandon_transfer(const Abandonment& request, StatusCallback callback,
                                 ErrorCallback error_callback) = 0;

@@ -76,6 +76,7 @@ void visit_fields(SimulationCase& value, auto&& visit) {
   visit("uses_ipv6", value.scenario.uses_ipv6);
   visit("protocol", value.scenario.protocol);
   visit("ground_protocol", value.scenario.ground_protocol);
+  visit("uses_data_sets", value.uses_data_sets);
   visit("overlaps_submissions", value.overlaps_submissions);
   visit("reorder_fraction", value.reorder_fraction);
   visit("duplicate_fraction", value.duplicate_fraction);

@@ -8,6 +8,7 @@ namespace {
 
 constexpr double kLargeCaseProbability = 0.03;
 constexpr std::uint64_t kLargeCaseScale = 12;
+constexpr std::uint64_t kDataSetSeedPeriod = 5;
 constexpr std::uint64_t kMultipartSeedPeriod = 500;
 constexpr double kLongGapProbability = 0.25;
 constexpr double kDirectoryProbability = 0.1;
@@ -48,6 +49,7 @@ class CaseGenerator {
                                    std::ranges::count(fault_kinds, "base_loss") > 0;
     if (needs_checkpoints || random_.draw_bool(kCheckpointProbability)) add_checkpoint_series();
     if (random_.draw_bool(kLongQueueProbability)) add_long_queue();
+    result_.uses_data_sets = scenario_.seed % kDataSetSeedPeriod == 2;
     if (random_.draw_bool(kOverlapProbability)) overlap_submissions();
     std::ranges::stable_sort(scenario_.transfers, {}, &ScenarioTransfer::time);
     for (std::size_t index = 0; index < scenario_.transfers.size(); ++index) {

@@ -5,6 +5,7 @@
 #include "programs/lab/scenario_cluster.h"
 #include "programs/lab/simulator/durability_audit.h"
 #include "programs/lab/simulator/simulated_content.h"
+#include "roles/gateway/pull/data_set.h"
 
 namespace obt {
 namespace {
@@ -227,6 +228,8 @@ void SimulatedClient::schedule_submission(std::size_t row_index) {
     };
     spdlog::info("client submits row {}", row_index + 1);
     if (transfer.direction == Direction::kPush) return submit_push(node, row_index, handle_reply);
+    if (context_.settings.uses_data_sets && transfer.ordered_by != kNoNode)
+      return submit_data_set(node, row_index, handle_reply);
     submit_pull(node, row_index, handle_reply);
   };
   const NodeId submitter = transfer.ordered_by == kNoNode ? transfer.node : transfer.ordered_by;
@@ -242,6 +245,40 @@ void SimulatedClient::submit_pull(SimulatedNode& node, std::size_t row_index,
   node.get_engine().submit_pull(context_.scenario.transfers[row_index].node,
                                 create_submission(context_.scenario, row_index, kSimulationEpoch), callback,
                                 [=, this, &node](const Error&) { submit_pull(node, row_index, callback); });
+}
+
+void SimulatedClient::submit_data_set(SimulatedNode& node, std::size_t row_index,
+                                      const Engine::StatusCallback& callback) {
+  const auto request = std::make_shared<DataSetRequest>(
+      DataSetRequest{create_submission(context_.scenario, row_index, kSimulationEpoch)});
+  const auto shard = std::make_shared<ListedShard>(ListedShard{std::exchange(request->submission.name, "")});
+  const auto retry = [=, this, &node](const auto&...) {
+    node.get_loop().schedule_callback(node.get_loop().get_time() + kRetryInterval,
+                                      [=, this, &node] { submit_data_set(node, row_index, callback); });
+  };
+  const auto put_list = [=, &archive = *node.find_archive()] {
+    const std::optional<Content> content = archive.find_shard(shard->name);
+    if (!content) return;
+    shard->content = *content;
+    request->data_set = {.list_digest = ShardListStore(*archive.get_object_store()).put_list({{*shard}}),
+                         .mean_payload_bytes = content->payload_bytes,
+                         .indices = Range{0, 1},
+                         .idempotency_key = request->submission.idempotency_key};
+  };
+  const auto handle_reply = [=, &node](const TransferStatus&) {
+    if (request->repeated_ids.empty()) return callback(describe_waiting_pull(request->data_set, 0, *shard));
+    const std::optional<TransferStatus> pull =
+        node.get_engine().get_catalog().find_status(request->repeated_ids.at(0));
+    pull ? callback(*pull) : retry();
+  };
+  node.get_loop().submit_work(WorkLane::kRequest, put_list,
+                              [=, this, &node](const std::optional<Error>& error) {
+                                if (error) return retry();
+                                if (request->data_set.indices.empty())
+                                  return submit_pull(node, row_index, callback);
+                                node.get_engine().submit_data_set(context_.scenario.transfers[row_index].node,
+                                                                  request, handle_reply, retry);
+                              });
 }
 
 void SimulatedClient::submit_push(SimulatedNode& node, std::size_t row_index,

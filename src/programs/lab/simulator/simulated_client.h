@@ -41,6 +41,7 @@ class SimulatedClient {
   // Repeats `call` while its outcome is unknown. An Error that it throws is a rejection.
   void send_command(NodeId node, const std::string& description, const TransferCommandCall& call);
   void submit_pull(SimulatedNode& node, std::size_t row_index, const Engine::StatusCallback& callback);
+  void submit_data_set(SimulatedNode& node, std::size_t row_index, const Engine::StatusCallback& callback);
   void submit_push(SimulatedNode& node, std::size_t row_index, const Engine::StatusCallback& callback);
   void write_push(SimulatedNode& node, std::size_t row_index, const std::shared_ptr<PushWriter>& writer,
                   const Engine::StatusCallback& callback);

@@ -152,6 +152,7 @@ struct SimulationCase {
   std::optional<StationAddition> station_addition;
   std::vector<DirectoryRow> directory_rows;
   std::vector<Duration> key_rotation_times;  // Of up to three steps, in order.
+  bool uses_data_sets = false;        // A ground request for an existing shard is a data set of that shard.
   bool overlaps_submissions = false;  // A row does not wait for the reply to the previous row of its stream.
   double reorder_fraction = 0;
   double duplicate_fraction = 0;

@@ -11,7 +11,8 @@ namespace {
 
 constexpr Duration kPredecessorTimeout = 3s;
 
-// Whether `request`, which has the pull's key, needs a new pull. Unknown content is not unchanged.
+}  // namespace
+
 bool is_outdated(const TransferStatus& pull, const Manifest& request,
                  const std::optional<Sha256Digest>& shard_sha256) {
   if (pull.direction != Direction::kPull || pull.stream != request.stream) return false;
@@ -20,17 +21,22 @@ bool is_outdated(const TransferStatus& pull, const Manifest& request,
   return pull.content ? pull.content->sha256 != shard_sha256 : pull.state == TransferState::kVisible;
 }
 
-}  // namespace
-
 void GroundRequests::add_request(Manifest manifest, const Submission& submission, StatusCallback callback,
-                                 ErrorCallback error_callback) {
+                                 ErrorCallback error_callback, std::shared_ptr<DataSetRequest> data_set) {
   requests_.push_back({{.request = std::move(manifest)},
                        submission,
                        std::move(callback),
                        std::move(error_callback),
                        loop_.get_time(),
-                       operation_count_ + 1});
+                       operation_count_ + 1,
+                       std::move(data_set)});
   expiry_timer_.arm_after(kStoreTimeout);
+}
+
+bool GroundRequests::has_single_request(const std::string& stream) const {
+  return std::ranges::any_of(requests_, [&](const Request& request) {
+    return !request.data_set && request.ticket.request.stream == stream;
+  });
 }
 
 // The catalog has the keys of all applied tickets, but only the recent ones in memory. A resolution therefore
@@ -104,8 +110,9 @@ std::optional<TransferStatus> GroundRequests::find_repeated_pull(const Request& 
   return request.resolution->transfer;
 }
 
-std::vector<IssuedTicket> GroundRequests::propose_tickets(std::size_t limit,
-                                                          const PullFinder& find_unticketed_pull) {
+std::vector<IssuedTicket> GroundRequests::propose_tickets(
+    std::size_t limit, const PullFinder& find_unticketed_pull,
+    std::vector<std::shared_ptr<DataSetRequest>>& data_sets) {
   const bool was_appending = proposal_state_.exchange(ProposalState::kOpen) == ProposalState::kAppending;
   for (Request& request : requests_) {
     request.may_be_logged |= std::exchange(request.is_proposed, false) && was_appending;
@@ -147,9 +154,15 @@ std::vector<IssuedTicket> GroundRequests::propose_tickets(std::size_t limit,
                             [&](const std::string& key) { return keys.contains(key); });
     is_open->second = is_open->second && !pull && request->wait_reason.empty() &&
                       !request->awaits_resolution() && !repeats_proposed_request;
+    // The keys of a data set are resolved against the log alone, so it shares no record with other requests.
+    is_open->second &= data_sets.empty() && (!request->data_set || tickets.empty());
     request->is_proposed = is_open->second;
-    if (request->is_proposed) keys.insert(request->ticket.idempotency_key);
-    if (request->is_proposed) tickets.push_back(request->ticket);
+    if (request->is_proposed && request->data_set) {
+      data_sets.push_back(request->data_set);
+    } else if (request->is_proposed) {
+      keys.insert(request->ticket.idempotency_key);
+      tickets.push_back(request->ticket);
+    }
     ++request;
   }
   return tickets;
@@ -191,6 +204,17 @@ bool GroundRequests::apply_ticket(const IssuedTicket& ticket) {
       std::ranges::find(requests_, id, [](const Request& other) { return other.ticket.request.id; });
   if (request == requests_.end()) return false;
   statuses_.reply_when_durable(id, request->callback);
+  requests_.erase(request);
+  return true;
+}
+
+bool GroundRequests::apply_data_set(const DataSet& data_set) {
+  const auto request = std::ranges::find(requests_, data_set.request.id,
+                                         [](const Request& other) { return other.ticket.request.id; });
+  if (request == requests_.end()) return false;
+  request->data_set->data_set = data_set;
+  loop_.schedule_callback(loop_.get_time(),
+                          std::bind_front(request->callback, describe_manifest(data_set.request)));
   requests_.erase(request);
   return true;
 }

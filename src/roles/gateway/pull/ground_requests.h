@@ -4,10 +4,13 @@
 #include <deque>
 
 #include "archive/status/status_publisher.h"
-#include "roles/common/idempotency_keys.h"
-#include "roles/gateway/pull/pull_log.h"
+#include "roles/gateway/pull/data_set.h"
 
 namespace obt {
+
+// Whether `request`, which has the pull's key, needs a new pull. Unknown content is not unchanged.
+bool is_outdated(const TransferStatus& pull, const Manifest& request,
+                 const std::optional<Sha256Digest>& shard_sha256);
 
 // Every request is answered once the store has made no progress for kStoreTimeout.
 class GroundRequests {
@@ -24,19 +27,22 @@ class GroundRequests {
 
   // The caller then schedules a read of the log.
   void add_request(Manifest manifest, const Submission& submission, StatusCallback callback,
-                   ErrorCallback error_callback);
+                   ErrorCallback error_callback, std::shared_ptr<DataSetRequest> data_set);
+  bool has_single_request(const std::string& stream) const;
   void begin_operation() { ++operation_count_; }
   void record_log_end() { last_complete_operation_ = operation_count_; }
   // Call it before each proposal. It looks the keys of the oldest requests up, on a worker thread, after
   // recover_keys() has completed the catalog.
   void resolve_keys(std::size_t limit, const GroundDestination& destination, const BlockingJob& recover_keys);
   // The oldest requests, without numbers. It answers those that repeat a pull, and holds back those that
-  // would overtake one.
-  std::vector<IssuedTicket> propose_tickets(std::size_t limit, const PullFinder& find_unticketed_pull);
+  // would overtake one. Data sets go to `data_sets` instead.
+  std::vector<IssuedTicket> propose_tickets(std::size_t limit, const PullFinder& find_unticketed_pull,
+                                            std::vector<std::shared_ptr<DataSetRequest>>& data_sets);
   // Call it on the worker thread, just before the append. Throws if a proposed request has been refused
   // since.
   void begin_append() const;
   bool apply_ticket(const IssuedTicket& ticket);  // Of the log. Returns whether it accepts a request.
+  bool apply_data_set(const DataSet& data_set);   // Likewise.
   void record_store_result(const std::optional<Error>& error);
 
  private:
@@ -46,13 +52,14 @@ class GroundRequests {
     StatusCallback callback;
     ErrorCallback error_callback;
     MonotonicTime submission_time;
-    std::uint64_t first_operation = 0;  // The first one that starts after the submission.
+    std::uint64_t first_operation = 0;         // The first one that starts after the submission.
+    std::shared_ptr<DataSetRequest> data_set;  // Its keys are resolved just before the append.
     std::optional<KeyResolution> resolution;
     std::string wait_reason;  // Set while it waits for an earlier pull.
     bool is_proposed = false;
     bool may_be_logged = false;  // By an earlier proposal.
 
-    bool awaits_resolution() const { return !submission.idempotency_key.empty() && !resolution; }
+    bool awaits_resolution() const { return !submission.idempotency_key.empty() && !resolution && !data_set; }
   };
   enum class ProposalState { kOpen, kAppending, kWithdrawn };
 

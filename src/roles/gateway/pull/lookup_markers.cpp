@@ -38,7 +38,8 @@ void create_lookup_marker(ObjectStore& store, const std::string& log_key, std::u
   store.create_record(join_key(kShardLookupsKey, format_marker_name(log_key, index)), wrap_record({}));
 }
 
-void add_logged_usage(ObjectStore& store, const PullLogPositions& positions, ShardUsage& usage) {
+void add_logged_usage(ObjectStore& store, const PullLogPositions& positions, ShardUsage& usage,
+                      DataSetList& data_sets) {
   const std::vector<std::string> marker_names = store.list_children(kShardLookupsKey);
   std::mutex mutex;
   std::vector<BlockingJob> jobs;
@@ -50,6 +51,8 @@ void add_logged_usage(ObjectStore& store, const PullLogPositions& positions, Sha
         const std::scoped_lock lock(mutex);
         for (const IssuedTicket& ticket : record.tickets) add_ticket_usage(ticket, usage);
         for (const IssuedTicket& ticket : record.final_tickets) add_ticket_usage(ticket, usage);
+        for (const DataSet& data_set : record.data_sets)
+          data_sets.push_back(std::make_shared<DataSet>(data_set));
       }
     });
   }

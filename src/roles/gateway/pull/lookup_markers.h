@@ -5,7 +5,7 @@
 #pragma once
 
 #include "archive/shards/shard_scan.h"
-#include "roles/gateway/pull/pull_log.h"
+#include "roles/gateway/pull/data_set.h"
 
 namespace obt {
 
@@ -15,8 +15,10 @@ void add_ticket_usage(const IssuedTicket& ticket, ShardUsage& usage);  // Does n
 // Call it before any lookup for `record`, which is to be appended at `index`.
 void create_lookup_marker(ObjectStore& store, const std::string& log_key, std::uint64_t index,
                           const PullRecord& record);
-// Adds the content of each ticket from `positions` on. Any later ticket is looked up after this call began.
-void add_logged_usage(ObjectStore& store, const PullLogPositions& positions, ShardUsage& usage);
+// Adds each data set, and the content of each ticket, from `positions` on. Any later ticket is looked up
+// after this call began.
+void add_logged_usage(ObjectStore& store, const PullLogPositions& positions, ShardUsage& usage,
+                      DataSetList& data_sets);
 void remove_obsolete_lookup_markers(ObjectStore& store, const PullLogPositions& positions);
 
 }  // namespace obt

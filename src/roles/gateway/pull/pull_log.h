@@ -44,6 +44,20 @@ inline Reason explain_lost_pull(std::string_view node_name) {
           fmt::format("it was lost with the disk of {}; pull it again if it is still needed", node_name)};
 }
 
+// The pulls of many shards, which get their tickets only shortly before their turn. See data_set.h.
+struct DataSet {
+  Manifest request;  // What the pulls share. Its name is the prefix, and their ids follow its id.
+  Sha256Digest list_digest{};
+  std::uint64_t mean_payload_bytes = 0;
+  IntervalSet indices;            // In the list, of the shards whose pulls have no ticket yet.
+  std::string idempotency_key;    // The user's.
+  bool is_key_of_stream = false;  // Its token has stream prefixes.
+  std::map<std::uint64_t, std::string> replacement_keys;  // By index: the keys of repeated deliveries.
+
+  OBT_FIELDS(request, list_digest, mean_payload_bytes, indices, idempotency_key, is_key_of_stream,
+             replacement_keys)
+};
+
 struct PullRecord {
   std::vector<IssuedTicket> tickets;
   std::map<std::string, TransferId> last_requests;  // By stream.
@@ -55,13 +69,15 @@ struct PullRecord {
 
   // Of lost pulls whose disk has returned, and of those that another disk has published again.
   std::map<TransferId, std::uint64_t> found_sequences;
+  std::vector<DataSet> data_sets;                     // They follow `tickets` in their streams.
+  std::map<TransferId, std::uint64_t> data_set_ends;  // Their indices below these have ended their wait.
 
   bool empty() const {
     return tickets.empty() && outcomes.empty() && lost_ids.empty() && final_tickets.empty() &&
-           found_sequences.empty();
+           found_sequences.empty() && data_sets.empty() && data_set_ends.empty();
   }
   OBT_FIELDS(kRetiredField<std::uint64_t>, tickets, last_requests, outcomes, lost_ids, final_tickets,
-             kRetiredField<std::vector<TransferId>>, found_sequences)
+             kRetiredField<std::vector<TransferId>>, found_sequences, data_sets, data_set_ends)
 };
 
 }  // namespace obt

@@ -58,9 +58,10 @@ NodeId PullLogLocator::find_node(const std::string& key, std::uint64_t known_cou
     const std::optional<Bytes> bytes = log.read_record(index);
     if (!bytes) break;
     const auto record = decode_record<PullRecord>(key, *bytes);
-    if (record.tickets.empty() && record.outcomes.empty()) continue;
-    const Manifest& request =
-        record.tickets.empty() ? record.outcomes.back().request : record.tickets.back().request;
+    if (record.tickets.empty() && record.outcomes.empty() && record.data_sets.empty()) continue;
+    const Manifest& request = !record.tickets.empty()    ? record.tickets.back().request
+                              : !record.outcomes.empty() ? record.outcomes.back().request
+                                                         : record.data_sets.back().request;
     const std::scoped_lock lock(mutex_);
     return cached_nodes_[cache_key] = request.orbital_node;
   }

@@ -8,13 +8,14 @@ namespace obt {
 namespace {
 
 constexpr Duration kReportWaitInterval = 5s;
+constexpr Duration kDataSetReviewInterval = 10s;
 constexpr Duration kReplyVerificationTime = 100ms;
 
 }  // namespace
 
 PullSource::NodePulls::NodePulls(PullSource& source, NodeId orbital_node)
     : issuer(source.context_, source.ledger_, source.statuses_, source.catalog_, source.sources_,
-             source.shards_, source, source.locator_, orbital_node),
+             source.shards_, source, source.locator_, source.shard_lists_, orbital_node),
       loss_detector(source.context_.loop, source.router_, source.catalog_, issuer.get_follower().get_log(),
                     issuer.get_book(), source.context_.store, source.locator_,
                     source.context_.cluster.get_node(orbital_node)) {}
@@ -54,6 +55,7 @@ PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& ro
     for (const auto& [orbital_node, node] : nodes_) handle_log_end(orbital_node);
   });
   offers_.sent_observers.add_observer(std::bind_front(&PullSource::confirm_offers, this));
+  data_set_timer_.arm_after(kDataSetReviewInterval);
 }
 
 PullSource::NodePulls& PullSource::get_node(NodeId orbital_node) {
@@ -75,15 +77,36 @@ void PullSource::restore_state() {
 }
 
 void PullSource::submit_ground_request(Manifest request, const Submission& submission,
-                                       StatusCallback callback, ErrorCallback error_callback) {
+                                       StatusCallback callback, ErrorCallback error_callback,
+                                       std::shared_ptr<DataSetRequest> data_set) {
   if (ledger_.get_entries().size() >= kMaximumEntryCount) {
     throw Error(ErrorCode::kUnavailable, "this node has reached its limit of {} pending transfers",
                 kMaximumEntryCount);
   }
   request.signer = context_.self;  // It travels only in the log and in offers, so it needs no signature.
+  if (data_set) data_set->data_set.request = request;
   TicketIssuer& issuer = get_node(request.orbital_node).issuer;
-  issuer.submit_ground_request(std::move(request), submission, std::move(callback),
-                               std::move(error_callback));
+  issuer.submit_ground_request(std::move(request), submission, std::move(callback), std::move(error_callback),
+                               std::move(data_set));
+}
+
+DataSetList PullSource::list_data_sets() const {
+  DataSetList data_sets;
+  for (const auto& [orbital_node, node] : nodes_)
+    std::ranges::move(node.issuer.get_data_sets().list_data_sets(), std::back_inserter(data_sets));
+  return data_sets;
+}
+
+void PullSource::request_ticket(const TransferId& id) {
+  for (auto& [orbital_node, node] : nodes_) {
+    if (node.issuer.request_ticket(id)) return;
+  }
+}
+
+// A pass comes closer without any event.
+void PullSource::review_data_sets() {
+  for (auto& [orbital_node, node] : nodes_) node.issuer.review_data_sets();
+  data_set_timer_.arm_after(kDataSetReviewInterval);
 }
 
 void PullSource::abandon_predecessors(const CustodyEntry& entry) {
@@ -307,7 +330,7 @@ std::optional<Reason> PullSource::find_history_wait(NodeId orbital_node, const s
 }
 
 bool PullSource::may_order_requests(NodeId orbital_node, const std::string& stream) const {
-  return peers_.select_gateway(orbital_node) == context_.self && !nodes_.at(orbital_node).awaits_report &&
+  return is_owner(orbital_node) && !nodes_.at(orbital_node).awaits_report &&
          !find_history_wait(orbital_node, stream);
 }
 

@@ -21,7 +21,11 @@ class PullSource final : private TicketListener {
              ShardServer& shards, CommandLog& commands, HistoryGate history_gate);
 
   void submit_ground_request(Manifest request, const Submission& submission, StatusCallback callback,
-                             ErrorCallback error_callback);
+                             ErrorCallback error_callback,
+                             std::shared_ptr<DataSetRequest> data_set = nullptr);
+  DataSetList list_data_sets() const;  // Those with pulls that have no ticket yet.
+  ShardListStore& get_shard_lists() const { return shard_lists_; }
+  void request_ticket(const TransferId& id);  // For such a pull.
   void abandon_predecessors(const CustodyEntry& entry);
   std::optional<AbandonedPrefix> find_abandoned_prefix(const TransferId& id) const {
     return abandoned_prefixes_.get(id);
@@ -68,6 +72,9 @@ class PullSource final : private TicketListener {
   };
 
   bool may_order_requests(NodeId orbital_node, const std::string& stream) const override;
+  bool is_owner(NodeId orbital_node) const override {
+    return peers_.select_gateway(orbital_node) == context_.self;
+  }
   void handle_ticket(CustodyEntry& entry) override;
   void handle_outcome(const PullOutcome& outcome) override;
   void handle_presence_change(const TransferId& id, InboxSequence sequence) override;
@@ -78,6 +85,7 @@ class PullSource final : private TicketListener {
   NodePulls& get_node(NodeId orbital_node);
   void restore_state();
   void end_report_waits();
+  void review_data_sets();
   void submit_request(const CustodyEntry& entry);
   void handle_inbox_check(const MessageOrigin& origin, const InboxCheck& answer);
   void apply_decommission(const CustodyEntry& entry);
@@ -111,11 +119,13 @@ class PullSource final : private TicketListener {
   BookingEstimator bookings_{context_, ledger_, statuses_, sources_};
   PullIndex<Sha256Digest> payloads_{ledger_, find_payload_digest};
   PullLogLocator locator_{shards_.get_object_store(), context_.cluster};
+  mutable ShardListStore shard_lists_{shards_.get_object_store()};
   EntryTable<std::optional<AbandonedPrefix>> abandoned_prefixes_{ledger_};
   std::map<NodeId, NodePulls> nodes_;
   std::set<NodeId> unestimated_nodes_;  // They have new ground requests.
   LedgerScan decommission_scan_{context_.loop, ledger_,
                                 std::bind_front(&PullSource::apply_decommission, this)};
+  Timer data_set_timer_{context_.loop, [this] { review_data_sets(); }};
   Timer report_wait_timer_{context_.loop, [this] { end_report_waits(); }};
 };
 

@@ -92,7 +92,11 @@ void ShardCollector::start_pass() {
   const NodeId unheard_node = new_disk_.find_unheard_node();
   collection_.retain_content_before(unheard_node == kNoNode ? std::nullopt
                                                             : std::optional(new_disk_.get_creation_time()));
-  ShardUsageReader get_usage = [this] { return add_claimed_usage(store_, add_catalog_usage(catalog_, {})); };
+  ShardUsageReader get_usage = [this, data_sets = pulls_.list_data_sets()] {
+    ShardUsage usage = add_claimed_usage(store_, add_catalog_usage(catalog_, {}));
+    add_data_set_usage(data_sets, pulls_.get_shard_lists(), usage);
+    return usage;
+  };
   if (collection_.has_candidates()) get_usage = create_usage_reader();  // No other pass deletes.
   const auto run_pass = [=, this, positions = pulls_.get_log_positions()] {
     if (is_collector) remove_obsolete_lookup_markers(store_, positions);
@@ -141,9 +145,12 @@ void ShardCollector::update_problem(NodeId silent_node, const std::optional<Erro
 }
 
 ShardUsageReader ShardCollector::create_usage_reader() const {
-  return [this, ledger_usage = list_ledger_usage(), positions = pulls_.get_log_positions()] {
+  return [this, ledger_usage = list_ledger_usage(), positions = pulls_.get_log_positions(),
+          known_data_sets = pulls_.list_data_sets()] {
     ShardUsage usage = ledger_usage;
-    add_logged_usage(store_, positions, usage);
+    DataSetList data_sets = known_data_sets;
+    add_logged_usage(store_, positions, usage, data_sets);
+    add_data_set_usage(data_sets, pulls_.get_shard_lists(), usage);
     return add_claimed_usage(store_, add_catalog_usage(catalog_, std::move(usage)));
   };
 }

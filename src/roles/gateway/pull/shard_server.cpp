@@ -82,6 +82,14 @@ void ShardServer::look_up_contents(std::span<IssuedTicket> tickets, const std::s
   get_object_store().run_jobs(jobs);
 }
 
+void ShardServer::plan_payloads(std::span<IssuedTicket> tickets, const std::string& node_name) const {
+  std::vector<BlockingJob> jobs;
+  jobs.reserve(tickets.size());
+  for (IssuedTicket& ticket : tickets)
+    jobs.emplace_back([&, this] { payloads_.plan_payload(ticket, node_name); });
+  get_object_store().run_jobs(jobs);
+}
+
 void ShardServer::mark_provisional_tickets(std::span<IssuedTicket* const> tickets) const {
   std::vector<BlockingJob> jobs;
   for (IssuedTicket* ticket : tickets) {

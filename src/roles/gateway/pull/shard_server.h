@@ -23,6 +23,8 @@ class ShardServer {
   // Sets the content and payload_plan of the tickets without content, if their objects exist. Blocks, and is
   // thread-safe.
   void look_up_contents(std::span<IssuedTicket> tickets, const std::string& node_name) const;
+  void plan_payloads(std::span<IssuedTicket> tickets,
+                     const std::string& node_name) const;  // Of their content.
   // Marks the tickets whose shards await recompression. Blocks, and is thread-safe.
   void mark_provisional_tickets(std::span<IssuedTicket* const> tickets) const;
   // Claims the visible pushes that the tickets restore, and resets the content of those that were deleted

@@ -4,6 +4,7 @@
 
 #include "archive/shards/shard_recompression.h"
 #include "base/config/removed_node.h"
+#include "custody/ledger/bundle_receiver.h"
 #include "roles/gateway/pull/key_recovery.h"
 #include "roles/gateway/pull/lookup_markers.h"
 
@@ -34,7 +35,7 @@ PullOutcome create_outcome(Manifest request, TransferState state, std::uint64_t 
 
 TicketIssuer::TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher& statuses, Catalog& catalog,
                            const SourceTracker& sources, ShardServer& shards, TicketListener& listener,
-                           PullLogLocator& locator, NodeId orbital_node)
+                           PullLogLocator& locator, ShardListStore& shard_lists, NodeId orbital_node)
     : context_(context),
       ledger_(ledger),
       catalog_(catalog),
@@ -42,6 +43,7 @@ TicketIssuer::TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher
       shards_(shards),
       listener_(listener),
       locator_(locator),
+      shard_lists_(shard_lists),
       orbital_node_(orbital_node),
       follower_(context.loop, shards.get_object_store(),
                 format_log_key(Direction::kPull, context.get_name(orbital_node)), *this),
@@ -63,10 +65,40 @@ void TicketIssuer::restore_ticket(const CustodyEntry& entry, std::uint64_t numbe
 }
 
 void TicketIssuer::submit_ground_request(Manifest request, const Submission& submission,
-                                         StatusCallback callback, ErrorCallback error_callback) {
-  ground_requests_.add_request(std::move(request), submission, std::move(callback),
-                               std::move(error_callback));
+                                         StatusCallback callback, ErrorCallback error_callback,
+                                         std::shared_ptr<DataSetRequest> data_set) {
+  ground_requests_.add_request(std::move(request), submission, std::move(callback), std::move(error_callback),
+                               std::move(data_set));
   follower_.schedule_read();
+}
+
+void TicketIssuer::review_data_sets() {
+  if (!select_expansions().empty()) follower_.schedule_proposal();
+}
+
+bool TicketIssuer::request_ticket(const TransferId& id) {
+  if (!data_sets_.request_ticket(id)) return false;
+  follower_.schedule_proposal();
+  return true;
+}
+
+bool TicketIssuer::has_waiting_request(const std::string& stream) const {
+  return ground_requests_.has_single_request(stream) ||
+         (!book_.list_requests(stream).empty() && listener_.may_order_requests(orbital_node_, stream));
+}
+
+std::vector<DataSetQueue::Expansion> TicketIssuer::select_expansions() const {
+  const std::size_t limit = std::min<std::size_t>(
+      kBatchSize, subtract_saturating(kMaximumEntryCount, ledger_.get_entries().size()));
+  return data_sets_.select_expansions(limit, [this](const DataSet& data_set) -> std::size_t {
+    const std::string& stream = data_set.request.stream;
+    if (data_set.request.orbital_node != orbital_node_ || has_waiting_request(stream)) return SIZE_MAX;
+    if (!listener_.is_owner(orbital_node_)) return 0;
+    const std::size_t window =
+        compute_ticket_window(context_, data_set, sources_.is_in_contact(orbital_node_));
+    const std::size_t count = subtract_saturating(window, book_.list_tickets(stream).size());
+    return count >= std::min<std::size_t>(window / 4, data_set.indices.count_bytes()) ? count : 0;
+  });
 }
 
 void TicketIssuer::add_request(const CustodyEntry& entry) {
@@ -170,12 +202,21 @@ std::optional<PullRecord> TicketIssuer::propose_record() {
   PullRecord record;
   propose_refusals(record);
   if (record.empty()) propose_renumbering(record);
+  data_set_proposal_ = {.pending = data_sets_.list_data_sets(), .time = context_.get_wall_time()};
+  if (record.empty()) record.data_sets = data_sets_.list_unlogged_data_sets(follower_.get_position().epoch);
   if (record.empty()) {
-    propose_requests(record);
-    std::ranges::move(
-        ground_requests_.propose_tickets(
-            kBatchSize, [&](const std::string& stream) { return find_unticketed_pull(stream, record); }),
-        std::back_inserter(record.tickets));
+    data_set_proposal_.expansions = select_expansions();
+    // No request overtakes a data set of its stream.
+    if (std::ranges::none_of(data_set_proposal_.pending, [this](const auto& data_set) {
+          return has_waiting_request(data_set->request.stream);
+        })) {
+      propose_requests(record);
+      std::ranges::move(
+          ground_requests_.propose_tickets(
+              kBatchSize, [&](const std::string& stream) { return find_unticketed_pull(stream, record); },
+              data_set_proposal_.requests),
+          std::back_inserter(record.tickets));
+    }
   }
   std::uint64_t number = std::max(last_number_, get_epoch_base());
   for (IssuedTicket& ticket : record.tickets) {
@@ -183,6 +224,13 @@ std::optional<PullRecord> TicketIssuer::propose_record() {
     // If an earlier record is lost, this one still shows that the ticket follows that request.
     if (const std::optional<TransferId> last_request = book_.find_last_request(ticket.request.stream))
       record.last_requests.try_emplace(ticket.request.stream, *last_request);
+  }
+  data_set_proposal_.last_number = number;
+  for (const auto& request : data_set_proposal_.requests) record.data_sets.push_back(request->data_set);
+  for (const auto& [data_set, indices] : data_set_proposal_.expansions) {
+    record.data_set_ends[data_set->request.id] = indices.back().end;
+    if (const std::optional<TransferId> last_request = book_.find_last_request(data_set->request.stream))
+      record.last_requests.try_emplace(data_set->request.stream, *last_request);
   }
   propose_outcomes(record);
   for (const auto& [id, sequence] : presence_changes_ | std::views::take(kBatchSize)) {
@@ -316,12 +364,55 @@ void TicketIssuer::propose_refusals(PullRecord& record) const {
   }
 }
 
+// Adds the tickets of the expansions, and resolves the keys of a new data set.
+void TicketIssuer::complete_data_sets(PullRecord& record) const {
+  std::uint64_t number = data_set_proposal_.last_number;
+  for (const auto& [data_set, indices] : data_set_proposal_.expansions) {
+    const bool is_for_former_id = data_set->request.orbital_node != orbital_node_;
+    if (const auto list = is_for_former_id ? nullptr : shard_lists_.find_list(data_set->list_digest)) {
+      for (const Range range : indices) {
+        for (std::uint64_t index = range.begin; index < range.end; ++index)
+          record.tickets.emplace_back(create_shard_ticket(*data_set, index, list->shards.at(index))).number =
+              ++number;
+      }
+      continue;
+    }
+    record.data_set_ends[data_set->request.id] = UINT64_MAX;
+    PullOutcome& refusal = record.outcomes.emplace_back(
+        create_outcome(data_set->request, TransferState::kRefused, /*sequence=*/0, data_set_proposal_.time));
+    refusal.request.orbital_node = orbital_node_;
+    refusal.request.name += "*";
+    refusal.refusal_reason = {
+        is_for_former_id ? ReasonCode::kNodeDecommissioned : ReasonCode::kDataLost,
+        fmt::format(
+            "{} pulls of this data set are refused, because {}; pull it again if it is still needed",
+            data_set->indices.count_bytes(),
+            is_for_former_id ? "another id has replaced its node" : "the store has lost its list of shards")};
+  }
+  for (const auto& request : data_set_proposal_.requests) {
+    if (request->data_set.idempotency_key.empty()) continue;
+    const RecordLog log(shards_.get_object_store(), follower_.get_log().get_key());
+    // Any of these reads can find the database damaged, and replace it.
+    for (std::optional<std::uint64_t> count; count != catalog_.get_rebuild_count();) {
+      count = catalog_.get_rebuild_count();
+      recover_keyed_pulls(catalog_, log, follower_.get_position(), node_config_);
+      record.data_sets = {
+          resolve_data_set_keys(*request, data_set_proposal_.pending, shard_lists_, catalog_,
+                                {orbital_node_, {node_config_.name, Path(log.get_key()).filename()}})};
+    }
+  }
+}
+
 void TicketIssuer::complete_record(PullRecord& record) const {
+  const std::size_t request_count = record.tickets.size();
+  complete_data_sets(record);
   create_lookup_marker(shards_.get_object_store(), follower_.get_log().get_key(),
                        follower_.get_position().next_index, record);
+  shards_.plan_payloads(std::span(record.tickets).subspan(request_count), node_config_.name);
   std::vector<IssuedTicket*> new_tickets;  // No gateway has sent their content.
-  for (IssuedTicket& ticket : record.tickets) {
-    if (!ticket.content) new_tickets.push_back(&ticket);
+  for (std::size_t index = 0; index < record.tickets.size(); ++index) {
+    if (!record.tickets[index].content || index >= request_count)
+      new_tickets.push_back(&record.tickets[index]);
   }
   shards_.look_up_contents(record.tickets, node_config_.name);
   shards_.mark_provisional_tickets(new_tickets);
@@ -375,15 +466,19 @@ void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
       book_.set_last_request(stream, id);
       put_record(stream, id);
     }
+    data_sets_.apply_record(record, segment.end.epoch);
     for (const PullOutcome& outcome : record.outcomes) apply_outcome(outcome);
     for (const TransferId& id : record.lost_ids) apply_presence_change(id, std::nullopt);
     for (const auto& [id, sequence] : record.found_sequences) apply_presence_change(id, sequence);
   }
+  data_sets_.store_state();
   put_record("", StoredPosition{last_number_, segment.end, follower_.get_log().get_key()});
   ledger_.commit_changes([] {});             // The entries share a commit with the position.
   bool is_own_record = segment.is_appended;  // An append whose reply was lost shows only in a later read.
   for (const PullRecord& record : segment.records) {
     for (const IssuedTicket& ticket : record.tickets) is_own_record |= ground_requests_.apply_ticket(ticket);
+    for (const DataSet& data_set : record.data_sets)
+      is_own_record |= ground_requests_.apply_data_set(data_set);
   }
   if (is_own_record && !segment.is_appended)
     listener_.announce_log_end({orbital_node_, {follower_.get_log().get_key(), segment.end}});

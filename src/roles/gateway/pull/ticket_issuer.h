@@ -6,6 +6,7 @@
 #include "custody/order/ticket_book.h"
 #include "roles/common/pull/messages.h"
 #include "roles/gateway/log_notice.h"
+#include "roles/gateway/pull/data_set_queue.h"
 #include "roles/gateway/pull/ground_requests.h"
 #include "roles/gateway/pull/pull_log_locator.h"
 #include "roles/gateway/pull/shard_server.h"
@@ -25,6 +26,7 @@ class TicketListener {
   virtual ~TicketListener() = default;
   // Whether this gateway may now decide which of the node's own requests comes next.
   virtual bool may_order_requests(NodeId orbital_node, const std::string& stream) const = 0;
+  virtual bool is_owner(NodeId orbital_node) const = 0;
   virtual void handle_ticket(CustodyEntry& entry) = 0;
   virtual void handle_outcome(const PullOutcome& outcome) = 0;
   virtual void handle_presence_change(const TransferId& id, InboxSequence sequence) = 0;
@@ -37,13 +39,16 @@ class TicketIssuer final : private LogClient<PullRecord> {
  public:
   TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher& statuses, Catalog& catalog,
                const SourceTracker& sources, ShardServer& shards, TicketListener& listener,
-               PullLogLocator& locator, NodeId orbital_node);
+               PullLogLocator& locator, ShardListStore& shard_lists, NodeId orbital_node);
 
   void restore_record(const std::string& stream, ByteView value);
   void restore_ticket(const CustodyEntry& entry, std::uint64_t number);
 
   void submit_ground_request(Manifest request, const Submission& submission, StatusCallback callback,
-                             ErrorCallback error_callback);
+                             ErrorCallback error_callback, std::shared_ptr<DataSetRequest> data_set);
+  void review_data_sets();                    // Some of their pulls may have become due.
+  bool request_ticket(const TransferId& id);  // See DataSetQueue.
+  const DataSetQueue& get_data_sets() const { return data_sets_; }
   void add_request(const CustodyEntry& entry);  // Call it again when the node turns out to have lost it.
   void add_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time);
   void add_presence_change(const TransferId& id, InboxSequence sequence);
@@ -80,6 +85,9 @@ class TicketIssuer final : private LogClient<PullRecord> {
   // The pull's ticket number before any renumbering that this process has seen, or UINT64_MAX.
   std::uint64_t get_original_number(const TransferId& id) const;
   void propose_renumbering(PullRecord& record);
+  bool has_waiting_request(const std::string& stream) const;  // That must follow the stream's data sets.
+  std::vector<DataSetQueue::Expansion> select_expansions() const;
+  void complete_data_sets(PullRecord& record) const;  // Blocks.
   void propose_requests(PullRecord& record) const;
   void propose_refusals(PullRecord& record) const;
   void propose_outcomes(PullRecord& record) const;
@@ -103,9 +111,11 @@ class TicketIssuer final : private LogClient<PullRecord> {
   ShardServer& shards_;
   TicketListener& listener_;
   PullLogLocator& locator_;
+  ShardListStore& shard_lists_;
   NodeId orbital_node_;
   const NodeConfig node_config_ = context_.cluster.get_node(orbital_node_);  // For worker threads.
   TicketBook book_;
+  DataSetQueue data_sets_{context_.store, catalog_, orbital_node_};
   std::uint64_t last_number_ = 0;
   LogFollower<PullRecord> follower_;
   std::map<TransferId, std::function<void()>> next_read_callbacks_;
@@ -123,6 +133,16 @@ class TicketIssuer final : private LogClient<PullRecord> {
   std::map<TransferId, PullOutcome> outcomes_;
   std::map<TransferId, InboxSequence> presence_changes_;
   std::set<TransferId> finalized_ids_;
+
+  // The part of the current proposal that complete_record() adds.
+  struct DataSetProposal {
+    std::vector<DataSetQueue::Expansion> expansions;
+    std::uint64_t last_number = 0;  // Of the tickets before theirs.
+    std::vector<std::shared_ptr<DataSetRequest>> requests;
+    DataSetList pending;
+    WallTime time;
+  };
+  DataSetProposal data_set_proposal_;
 };
 
 }  // namespace obt

@@ -1,0 +1,241 @@
+#include "api/data_sets.h"
+
+#include <thread>
+
+#include "api/submission_steps.h"
+#include "archive/shards/shard_names.h"
+#include "archive/status/status_text.h"
+#include "base/config/csv_table.h"
+#include "roles/gateway/pull/data_set.h"
+
+namespace obt {
+namespace {
+
+constexpr Duration kTicketTimeout = 30s;
+constexpr Duration kTicketCheckInterval = 20ms;
+constexpr std::size_t kMaximumDestinationCount = 256;
+
+// The pulls of one node, for one list.
+struct DataSetReply {
+  std::shared_ptr<DataSetRequest> request;
+  std::variant<TransferStatus, Error> result;
+};
+
+// A pull moves from its data set to the catalog, so callers read the catalog afterwards.
+DataSetList list_pending_data_sets(const ApiCall& call) {
+  DataSetList data_sets;
+  if (call.node.get_self().role == Role::kArchive)
+    call.node.run_on_engine([&](Engine& engine) { data_sets = engine.list_data_sets(); });
+  return data_sets;
+}
+
+TransferStatus describe_shard_pull(const DataSet& data_set, std::uint64_t index, const ShardList& list,
+                                   const std::string& node_name) {
+  TransferStatus status = describe_waiting_pull(data_set, index, list.shards.at(index));
+  status.node_name = node_name;
+  return status;
+}
+
+std::optional<TransferStatus> find_pull(const ApiCall& call, const DataSetList& data_sets,
+                                        ShardListStore& lists, const TransferId& id) {
+  for (const auto& data_set : data_sets) {
+    const std::optional<std::uint64_t> index = find_shard_index(*data_set, id);
+    const auto list = index ? lists.find_list(data_set->list_digest) : nullptr;
+    if (!list) continue;
+    TransferStatus status =
+        describe_shard_pull(*data_set, *index, *list, call.get_name_lookup()(data_set->request.orbital_node));
+    if (status.id == id) return status;
+  }
+  return std::nullopt;
+}
+
+// Adds the data set's matches to `matches`, which keeps the highest ids, one more than the limit.
+void add_waiting_matches(const DataSet& data_set, const std::string& node_name, ShardListStore& lists,
+                         const CatalogQuery& query, std::map<TransferId, TransferStatus>& matches) {
+  CatalogQuery shared_query = query;  // Of the members that do not depend on the shard.
+  shared_query.file_name.clear();
+  shared_query.search.reset();
+  TransferStatus shared_status = describe_manifest(data_set.request);
+  shared_status.node_name = node_name;
+  shared_status.state = TransferState::kQueued;
+  const auto list =
+      matches_query(shared_status, shared_query) ? lists.find_list(data_set.list_digest) : nullptr;
+  if (!list) return;
+  for (const Range range : std::views::reverse(data_set.indices)) {
+    for (std::uint64_t index = range.end; index-- > range.begin;) {
+      TransferStatus status = describe_shard_pull(data_set, index, *list, node_name);
+      if (matches.size() > query.limit && status.id < matches.begin()->first) return;
+      if (matches_query(status, query)) matches.emplace(status.id, std::move(status));
+      if (matches.size() > query.limit && matches.size() - query.limit > 1) matches.erase(matches.begin());
+    }
+  }
+}
+
+std::vector<NodeId> parse_destinations(const ApiCall& call) {
+  std::vector<NodeId> nodes;
+  for (const std::string& name : split_csv_line(get_required_parameter(call.query, "nodes"), ',')) {
+    const NodeConfig node =
+        call.node.read_cluster([&](const ClusterConfig& cluster) { return cluster.get_node(name); });
+    if (node.role != Role::kOrbital)
+      throw Error(ErrorCode::kInvalidArgument, "{} is not an orbital node", name);
+    nodes.push_back(node.id);
+  }
+  if (nodes.size() > kMaximumDestinationCount)
+    throw Error(ErrorCode::kInvalidArgument, "nodes has {} names, but the limit is {}", nodes.size(),
+                kMaximumDestinationCount);
+  return nodes;
+}
+
+// Each node has its own log, so the requests run concurrently.
+std::vector<DataSetReply> submit_requests(const ApiCall& call, const DataSetRequest& request,
+                                          const std::vector<NodeId>& nodes) {
+  return call.node.call_engine<std::vector<DataSetReply>>([&](Engine& engine, const auto& callback) {
+    const auto replies = std::make_shared<std::vector<DataSetReply>>(nodes.size());
+    const auto remaining_count = std::make_shared<std::size_t>(nodes.size());
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      const auto handle_result = [=](const auto& result) {
+        (*replies)[index].result = result;
+        if (--*remaining_count == 0) callback(*replies);
+      };
+      try {
+        (*replies)[index].request = std::make_shared<DataSetRequest>(request);
+        engine.submit_data_set(nodes[index], (*replies)[index].request, handle_result, handle_result);
+      } catch (const Error& error) {
+        handle_result(error);
+      }
+    }
+  });
+}
+
+void append_transfers(const ApiCall& call, const DataSetRequest& request, const ShardList& list,
+                      ShardListStore& lists, std::vector<TransferStatus>& transfers) {
+  const DataSetList data_sets = request.repeated_ids.empty() ? DataSetList() : list_pending_data_sets(call);
+  const std::string node_name = call.get_name_lookup()(request.data_set.request.orbital_node);
+  const Catalog& catalog = call.node.get_catalog();
+  for (std::uint64_t index = 0; index < list.shards.size(); ++index) {
+    std::optional<TransferStatus> status;
+    if (request.data_set.indices.contains_range({index, index + 1})) {
+      status = describe_shard_pull(request.data_set, index, list, node_name);
+      status = catalog.find_status(status->id).value_or(*status);
+    } else if (const auto id = request.repeated_ids.find(index); id != request.repeated_ids.end()) {
+      status = catalog.read_status(id->second);
+      if (!status) status = find_pull(call, data_sets, lists, id->second);
+    }
+    if (status) transfers.push_back(*std::move(status));
+  }
+}
+
+}  // namespace
+
+std::optional<TransferStatus> find_waiting_pull(const ApiCall& call, const TransferId& id) {
+  const DataSetList data_sets = list_pending_data_sets(call);
+  if (data_sets.empty()) return std::nullopt;
+  ShardListStore lists(*call.node.get_archive().get_object_store());
+  return find_pull(call, data_sets, lists, id);
+}
+
+CatalogPage list_all_statuses(const ApiCall& call, const CatalogQuery& query) {
+  DataSetList data_sets = list_pending_data_sets(call);
+  CatalogPage page = call.node.get_catalog().list_statuses(query);
+  if (data_sets.empty()) return page;
+  std::map<TransferId, TransferStatus> matches;
+  for (TransferStatus& status : page.statuses) matches.emplace(status.id, std::move(status));
+  std::ranges::sort(data_sets, std::greater(), [](const auto& data_set) { return data_set->request.id; });
+  ShardListStore lists(*call.node.get_archive().get_object_store());
+  for (const auto& data_set : data_sets) {
+    if (matches.size() > query.limit && data_set->request.id.creation_ms < matches.begin()->first.creation_ms)
+      break;
+    add_waiting_matches(*data_set, call.get_name_lookup()(data_set->request.orbital_node), lists, query,
+                        matches);
+  }
+  page.is_truncated |= matches.size() > query.limit;
+  if (matches.size() > query.limit) matches.erase(matches.begin());
+  page.statuses.clear();
+  std::ranges::move(std::views::values(matches), std::back_inserter(page.statuses));
+  return page;
+}
+
+void wait_for_ticket(const ApiCall& call, const TransferId& id) {
+  if (call.node.get_catalog().read_status(id) || !find_waiting_pull(call, id)) return;
+  call.node.run_on_engine([&](Engine& engine) { engine.request_ticket(id); });
+  for (Duration elapsed = 0s; !call.node.get_catalog().read_status(id); elapsed += kTicketCheckInterval) {
+    if (elapsed >= kTicketTimeout)
+      throw Error(ErrorCode::kUnavailable,
+                  "the store has not yet recorded the ticket of pull {}; repeat the command", to_string(id));
+    std::this_thread::sleep_for(kTicketCheckInterval);
+  }
+}
+
+HttpResponse pull_data_set(const ApiCall& call) {
+  DataSetRequest request{read_submission(call, call.query, Direction::kPull)};
+  const std::string& prefix = request.submission.name;
+  if (!prefix.ends_with('/'))
+    throw Error(ErrorCode::kInvalidArgument, "name='{}' does not end with '/'", prefix);
+  validate_stream_name(request.submission.stream);
+  std::vector<NodeId> nodes = parse_destinations(call);
+  ObjectStore& store = *call.node.get_archive().get_object_store();
+  const std::vector<ShardEntry> shards = list_shards(store, prefix);
+  if (shards.empty()) throw Error(ErrorCode::kNotFound, "the archive has no shard below {}", prefix);
+  const std::size_t limit = get_integer_parameter<std::size_t>(call.query, "limit", kDefaultPageSize);
+  const bool lists_transfers = limit == 0 || shards.size() * nodes.size() <= limit;
+
+  ShardListStore lists(store);
+  std::map<NodeId, std::vector<TransferStatus>> transfers;
+  std::map<NodeId, std::uint64_t> accepted_counts;
+  std::optional<Error> first_error;
+  // A node's later lists are not submitted after one has failed, because a retry would follow them.
+  for (std::size_t offset = 0; offset < shards.size() && !nodes.empty(); offset += kMaximumDataSetSize) {
+    ShardList list;
+    std::uint64_t payload_bytes = 0;
+    for (const ShardEntry& shard :
+         std::span(shards).subspan(offset) | std::views::take(kMaximumDataSetSize)) {
+      list.shards.push_back({shard.object, shard.content});
+      payload_bytes += shard.content.payload_bytes;
+    }
+    try {
+      request.data_set = {.list_digest = lists.put_list(list),
+                          .mean_payload_bytes = payload_bytes / list.shards.size(),
+                          .indices = Range{0, list.shards.size()},
+                          .idempotency_key = request.submission.idempotency_key,
+                          .is_key_of_stream = call.token.is_restricted()};
+    } catch (const Error& error) {
+      first_error = error;
+      break;
+    }
+    const std::vector<DataSetReply> replies = submit_requests(call, request, nodes);
+    const std::vector<NodeId> submitted_nodes = std::exchange(nodes, {});
+    for (std::size_t index = 0; index < replies.size(); ++index) {
+      const NodeId node = submitted_nodes[index];
+      const auto* status = std::get_if<TransferStatus>(&replies[index].result);
+      if (status != nullptr && status->state == TransferState::kRefused) {
+        transfers[node].push_back(*status);
+      } else if (status == nullptr || replies[index].request->key_conflict) {
+        if (!first_error)
+          first_error = status == nullptr ? std::get<Error>(replies[index].result)
+                                          : *replies[index].request->key_conflict;
+      } else {
+        nodes.push_back(node);
+        accepted_counts[node] += list.shards.size();
+        if (lists_transfers) append_transfers(call, *replies[index].request, list, lists, transfers[node]);
+      }
+    }
+  }
+
+  JsonWriter document;
+  Json pull_counts = Json::object();
+  for (const auto& [node, count] : accepted_counts) pull_counts[call.get_name_lookup()(node)] = count;
+  document.add_field("pull_counts", pull_counts);
+  if (first_error) document.add_field("error", std::string(first_error->what()));
+  std::vector<TransferStatus> statuses;
+  for (auto& [node, node_transfers] : transfers)
+    std::ranges::move(node_transfers, std::back_inserter(statuses));
+  HttpResponse response = make_listing_response(
+      std::move(document), "transfers", std::move(statuses),
+      [get_name = call.get_name_lookup(), token = call.token](const TransferStatus& status) {
+        return describe_transfer(status, get_name, token);
+      });
+  if (first_error) response.status = to_http_status(first_error->get_code());
+  return response;
+}
+
+}  // namespace obt

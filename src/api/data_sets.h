@@ -1,0 +1,17 @@
+// The pulls of data sets that have no ticket yet. No catalog has them, so the API derives their statuses.
+// Functions block and throw Error. Nodes of other roles than archive nodes have no such pulls.
+#pragma once
+
+#include "api/handlers.h"
+
+namespace obt {
+
+std::optional<TransferStatus> find_waiting_pull(const ApiCall& call, const TransferId& id);
+
+// The catalog's page, with those pulls.
+CatalogPage list_all_statuses(const ApiCall& call, const CatalogQuery& query);
+
+// Returns once the transfer is not such a pull. Throws kUnavailable after a timeout.
+void wait_for_ticket(const ApiCall& call, const TransferId& id);
+
+}  // namespace obt
