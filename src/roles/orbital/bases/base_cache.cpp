@@ -78,8 +78,10 @@ std::optional<EncodingPlan> BaseCache::begin_upload(Manifest& manifest, const Ap
     plan.base = base->files;
   }
   // An upload that requests no further storage cannot make other copies yield.
-  const std::uint64_t limit_bytes = subtract_saturating(
+  const std::uint64_t free_bytes = subtract_saturating(
       storage_.get_free_bytes(), unreserved_bytes == 0 ? get_stored_bytes() - required_bytes_ : 0);
+  const std::uint64_t limit_bytes =
+      std::min(free_bytes, storage_.get_capacity_bytes() / kRequiredShareDivisor);
   if (size_bytes > limit_bytes) return plan;
   plan.copy = std::make_shared<BaseCopy>(file_system_, directory_ / to_string(manifest.id), limit_bytes);
   copies_[manifest.id] = {{.id = manifest.id, .stream = manifest.stream}, plan.copy};

@@ -21,6 +21,7 @@ void BaseCopy::write_range(std::uint64_t offset, ByteView bytes) {
   if (is_discarded_) return;
   if (offset + bytes.size() > limit_bytes_) return discard_files();
   try {
+    const std::shared_lock lock(removal_mutex_);
     const std::shared_ptr<File> file = open_for_writing();
     require_payload_space(file_system_, path_.parent_path(), bytes.size());
     file->write_at(offset, bytes);
@@ -32,10 +33,12 @@ void BaseCopy::write_range(std::uint64_t offset, ByteView bytes) {
 }
 
 void BaseCopy::read_written_range(std::uint64_t offset, MutableByteView bytes) {
+  const std::shared_lock lock(removal_mutex_);
   create_range_reader(open_for_writing())(offset, bytes);
 }
 
 void BaseCopy::finish_writing(const std::vector<IndexedBlock>& index) {
+  const std::shared_lock removal_lock(removal_mutex_);
   open_for_writing()->sync_data();
   const std::scoped_lock lock(mutex_);
   file_.reset();
@@ -43,15 +46,20 @@ void BaseCopy::finish_writing(const std::vector<IndexedBlock>& index) {
     replace_file_durably(file_system_, get_index_path(), encode_stored_value(StoredIndex{index}));
 }
 
+// Freeing a large file takes seconds. Its bytes count until then, so that a push waits for them and is not
+// refused.
 void BaseCopy::discard_files() {
-  const std::scoped_lock lock(mutex_);
   is_discarded_ = true;
+  const std::scoped_lock lock(removal_mutex_, mutex_);
   file_.reset();
   try {
     for (const Path& path : {path_, get_index_path()}) file_system_.remove_path(path);
+    // A journaling file system reuses the blocks only after it has committed the removal.
+    if (written_bytes_ > 0) file_system_.sync_directory(path_.parent_path());
   } catch (const Error& error) {
     spdlog::warn("the next start will remove {}: {}", path_.string(), error.what());
   }
+  written_bytes_ = 0;
 }
 
 std::optional<EncodingBase> BaseCopy::open_base() const {

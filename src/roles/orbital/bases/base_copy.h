@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <shared_mutex>
 
 #include "format/content/payload/payload_encoder.h"
 
@@ -24,7 +25,7 @@ class BaseCopy {
   ByteSource open_source() const;
 
   bool is_discarded() const { return is_discarded_; }
-  std::uint64_t get_written_bytes() const { return is_discarded_ ? 0 : written_bytes_.load(); }
+  std::uint64_t get_written_bytes() const { return written_bytes_; }  // 0 once the disk has them back.
 
  private:
   std::shared_ptr<File> open_for_writing();
@@ -35,6 +36,7 @@ class BaseCopy {
   const std::uint64_t limit_bytes_;
   std::atomic<bool> is_discarded_ = false;
   std::atomic<std::uint64_t> written_bytes_ = 0;
+  std::shared_mutex removal_mutex_;  // An access in progress would keep the removed file allocated.
   std::mutex mutex_;
   std::shared_ptr<File> file_;
 };

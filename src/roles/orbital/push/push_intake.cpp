@@ -81,7 +81,7 @@ void PushIntake::extend_push(const Writer& writer, std::uint64_t total_bytes,
   Upload& upload = uploads_.at(writer);
   Manifest& manifest = upload.manifest;
   manifest.content->payload_bytes = total_bytes;
-  manifest.content->size_bytes = upload.submission.size_bytes.value_or(total_bytes);
+  manifest.content->size_bytes = upload.submission.size_bytes.value_or(writer->get_file_bytes());
   upload.projected_bytes = writer->project_payload_bytes(upload.submission.size_bytes.value_or(0));
   request_storage({manifest, context_.get_time(), [callback] { callback(std::nullopt); },
                    [this, writer, callback](const TransferStatus& status) {

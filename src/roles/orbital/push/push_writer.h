@@ -41,6 +41,7 @@ class PushWriter {
   void interrupt_writing();
   // Valid during a call of request_storage.
   std::uint64_t get_required_disk_bytes() const { return required_disk_bytes_; }
+  std::uint64_t get_file_bytes() const { return file_bytes_; }  // Read so far.
   // The payload's size if a file of size_bytes shrinks like the part that has been read.
   std::uint64_t project_payload_bytes(std::uint64_t size_bytes) const;
 
