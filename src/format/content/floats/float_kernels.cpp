@@ -35,6 +35,15 @@ HWY_INLINE void prefetch_element(const void* elements, std::size_t index) {
   __builtin_prefetch(reinterpret_cast<const void*>(address), 0, 2);  // NOLINT(performance-no-int-to-ptr)
 }
 
+// Scalar loads are faster than AMD's gather instructions (journal/chunk-pipeline.md). `entries` may be
+// `indexes`.
+template <std::size_t Count, typename Index>
+HWY_INLINE void look_up_entries(const std::int32_t* table, const Index* indexes, std::int32_t* entries) {
+#pragma GCC unroll 64
+  for (std::size_t index = 0; index < Count; ++index)
+    entries[Count - 1 - index] = table[static_cast<std::uint32_t>(indexes[Count - 1 - index])];
+}
+
 template <typename Model>
 struct TokenizeKernel {
   static TokenizedElements run_kernel(const FloatModel& parameters, const std::uint8_t* input) {
@@ -142,32 +151,37 @@ struct EncodeKernel {
                                                  std::uint16_t* words) {
     constexpr std::size_t kVectorCount = StateCount / kLaneCount;
     RansWriter writer(words);
+    HWY_ALIGN std::array<std::int32_t, kTileElementCount> entries;
+    const auto* tokens = static_cast<const std::uint16_t*>(input.tokens);
+    for (std::size_t index = begin; index < end; index += StateCount)
+      look_up_entries<StateCount>(input.table, tokens + index, &entries[index - begin]);
     Ints states[kVectorCount];  // std::array cannot construct NEON vectors.
     for (std::size_t vector = 0; vector < kVectorCount; ++vector)
       states[vector] = hn::Load(kInts, &stored_states[vector * kLaneCount]);
     while (end > begin) {
       end -= StateCount;
       // An implicit constructor, such as that of SplitElements, cannot construct NEON vectors.
-      Ints symbols[kVectorCount];
       Ints raw_bits[kVectorCount];
       Ints raw_bit_counts[kVectorCount];
+#pragma GCC unroll 4
       for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
         const SplitElements split = load_elements(model, input, end + vector * kLaneCount);
-        symbols[vector] = split.symbols;
         raw_bits[vector] = split.raw_bits;
         raw_bit_counts[vector] = split.raw_bit_counts;
       }
 #pragma GCC unroll 2
       for (int step = kRawStepCount<Element> - 1; step >= 0; --step) {
+#pragma GCC unroll 4
         for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
           const Ints counts = count_step_bits(raw_bit_counts[vector], step);
           const Ints bits = step == 0 ? raw_bits[vector] : hn::ShiftRight<kMaximumStepBits>(raw_bits[vector]);
           states[vector] = writer.write_raw_bits(states[vector], keep_low_bits(bits, counts), counts);
         }
       }
+#pragma GCC unroll 4
       for (std::size_t vector = 0; vector < kVectorCount; ++vector)
-        states[vector] =
-            writer.write_symbols(states[vector], hn::GatherIndex(kInts, input.table, symbols[vector]));
+        states[vector] = writer.write_symbols(states[vector],
+                                              hn::Load(kInts, &entries[end - begin + vector * kLaneCount]));
     }
     for (std::size_t vector = 0; vector < kVectorCount; ++vector)
       hn::Store(states[vector], kInts, &stored_states[vector * kLaneCount]);
@@ -183,18 +197,17 @@ struct DecodeKernel {
   struct Group {
     HWY_ALIGN StateArray states;
     std::array<typename Model::Prediction, kMaximumStateCount / kLaneCount> predictions;
-    HWY_ALIGN StateArray entries;
+    HWY_ALIGN StateArray entries;  // At first their indexes in the table.
     HWY_ALIGN StateArray first_elements;
     HWY_ALIGN StateArray raw_bit_counts;
     HWY_ALIGN StateArray raw_bits;
   };
 
-  static HWY_INLINE void look_up_symbols(const Model& model, const std::int32_t* table, std::size_t index,
-                                         std::size_t lane, Group& group) {
+  static HWY_INLINE void store_table_indexes(const Model& model, std::size_t index, std::size_t lane,
+                                             Group& group) {
     const Ints contexts = (group.predictions[lane / kLaneCount] = model.predict_elements(index)).contexts;
     const Ints slots = keep_low_bits(hn::Load(kInts, &group.states[lane]), kSlotBits);
-    hn::Store(hn::GatherIndex(kInts, table, hn::ShiftLeft<kSlotBits>(contexts) | slots), kInts,
-              &group.entries[lane]);
+    hn::Store(hn::ShiftLeft<kSlotBits>(contexts) | slots, kInts, &group.entries[lane]);
   }
 
   static HWY_INLINE void decode_symbols(const Model& model, std::size_t lane, RansReader& reader,
@@ -262,14 +275,18 @@ struct DecodeKernel {
     Group group{};  // An implicit constructor cannot construct NEON vectors.
     group.states = states;
     for (std::size_t index = begin; index < end; index += StateCount) {
+#pragma GCC unroll 4
       for (std::ptrdiff_t lane = StateCount - kLaneCount; lane >= 0; lane -= kLaneCount) {
         prefetch_element<Element>(block, index + lane + kTileElementCount);
-        look_up_symbols(model, table, index + lane, lane, group);
+        store_table_indexes(model, index + lane, lane, group);
       }
+      look_up_entries<StateCount>(table, group.entries.data(), group.entries.data());
+#pragma GCC unroll 4
       for (std::ptrdiff_t lane = StateCount - kLaneCount; lane >= 0; lane -= kLaneCount)
         decode_symbols(model, lane, reader, group);
 #pragma GCC unroll 2
       for (int step = 0; step < kRawStepCount<Element>; ++step) {
+#pragma GCC unroll 4
         for (std::ptrdiff_t lane = StateCount - kLaneCount; lane >= 0; lane -= kLaneCount) {
           const Ints raw_bits = decode_raw_bits(step, lane, reader, group);
           if (step + 1 < kRawStepCount<Element>) continue;
