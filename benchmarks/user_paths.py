@@ -14,8 +14,8 @@ from pathlib import Path
 from typing import Any
 
 from checkpoint_series import hash_files
-from directory_benchmark import write_files
 from idle_fleet import read_process_id, read_thread_cpu_seconds
+from interface_times import write_small_files
 from node_processes import ApiConnection, read_cpu_seconds, read_memory_mebibytes, start_lab_cluster
 from planning_cases import GEOMETRIES, PASSES_ARGUMENTS, SCHEDULE_ARGUMENTS, run_planner, write_case
 from queue_scaling import BATCH_SIZE, create_item
@@ -42,7 +42,7 @@ Samples = Iterator[tuple[Metric, float]]
 
 
 def write_inputs(directory: Path, megabytes: int) -> None:
-    write_files(directory / "directory", 5 * megabytes)
+    write_small_files(directory / "directory", 5 * megabytes)
     generator = random.Random(1)
     (directory / "small").write_bytes(generator.randbytes(4096))
     (directory / "random").write_bytes(generator.randbytes(megabytes * 50_000))

@@ -5,6 +5,7 @@
 #include <sodium.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <sys/un.h>
 
 #include <fstream>
@@ -70,6 +71,16 @@ struct DescriptorMessage {
       .msg_iov = &vector, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = CMSG_LEN(sizeof(int))};
 };
 
+// Advice on cached pages costs a fifth as much as reading them, so the last byte stands for the range.
+void start_read_ahead(int descriptor, Range range) {
+  std::uint8_t last_byte = 0;
+  const iovec vector{&last_byte, 1};
+  if (preadv2(descriptor, &vector, 1, static_cast<off_t>(range.end - 1), RWF_NOWAIT) == 1) return;
+  // Linux truncates a request that exceeds both the device's read-ahead and its largest read.
+  for (; range.begin < range.end; range.begin += kMebibyte)
+    posix_fadvise(descriptor, static_cast<off_t>(range.begin), kMebibyte, POSIX_FADV_WILLNEED);
+}
+
 LocalBodyOffer draw_offer(std::uint64_t size_bytes, bool needs_crc) {
   LocalBodyOffer offer{.host_id = read_host_id(), .size_bytes = size_bytes, .needs_crc = needs_crc};
   randombytes_buf(offer.socket_id.data(), offer.socket_id.size());
@@ -131,9 +142,10 @@ void LocalBodySender::send_file_range(int descriptor, Range range) {
   sent_bytes_ += range.size();
   for (std::uint64_t requested_end = range.begin; confirmed_bytes_ < sent_bytes_; receive_progress()) {
     const std::uint64_t offset = range.end - std::min(range.size(), sent_bytes_ - confirmed_bytes_);
-    // Linux truncates a request that exceeds both the device's read-ahead and its largest read.
-    for (; requested_end < std::min(offset + kReadAheadBytes, range.end); requested_end += kMebibyte)
-      posix_fadvise(descriptor, static_cast<off_t>(requested_end), kMebibyte, POSIX_FADV_WILLNEED);
+    for (; requested_end < std::min(offset + kReadAheadBytes, range.end);
+         requested_end += kProgressIntervalBytes)
+      start_read_ahead(descriptor,
+                       {requested_end, std::min(requested_end + kProgressIntervalBytes, range.end)});
   }
 }
 

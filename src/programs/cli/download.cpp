@@ -7,21 +7,19 @@
 #include <cstring>
 #include <thread>
 
-#include "base/core/parallel_jobs.h"
 #include "base/platform/posix_file_system.h"
 #include "base/platform/process_settings.h"
 #include "base/platform/signal_descriptor.h"
 #include "format/content/chunk_pipeline.h"
 #include "format/content/tar_packer.h"
-#include "format/content/tar_unpacker.h"
 #include "format/manifest/hash_chain.h"
+#include "programs/cli/download_files.h"
 #include "programs/cli/standard_output.h"
 #include "programs/cli/text_format.h"
 
 namespace obt {
 namespace {
 
-constexpr int kUnpackingThreadCount = 32;  // The file system commits concurrent syncs together.
 constexpr Duration kReconnectInterval = 500ms;
 constexpr Duration kReconnectTimeout = 60s;
 
@@ -53,7 +51,7 @@ class DownloadDirectory {
     }
     for (const auto& entry : std::filesystem::directory_iterator(path_)) {
       const Path name = entry.path().filename();
-      if (name != "lock" && name != sha256)
+      if (name != "lock" && !name.native().starts_with(sha256))
         std::filesystem::remove_all(entry);  // Such as an earlier `latest`.
     }
   }
@@ -79,21 +77,16 @@ class DownloadDirectory {
 // Hashes and writes a file's bytes, and continues at the same offset when the connection breaks.
 class Download {
  public:
-  using RangeWriter = std::function<void(std::uint64_t offset, ByteView bytes)>;
-
-  // The first stored_bytes are only hashed. They must come from skip_bytes().
-  Download(ApiClient& client, const Json& transfer, std::uint64_t stored_bytes,
-           const RangeWriter& write_range)
-      : client_(client), transfer_(transfer), chunks_({.write_chunk = [=](const Fragment& chunk) {
-          const std::uint64_t offset = std::max(chunk.offset, stored_bytes);
-          if (offset < chunk.get_range().end)
-            write_range(offset, chunk.data.get_view().subspan(offset - chunk.offset));
-        }}) {
+  Download(ApiClient& client, const Json& transfer, ByteSink sink)
+      : client_(client), transfer_(transfer), sink_(std::move(sink)) {
     retain_freed_memory();
   }
 
   std::uint64_t get_offset() const { return chunks_.get_size(); }
-  void skip_bytes(ByteView bytes) { chunks_.append_bytes(bytes); }
+  void skip_bytes(ByteView bytes) {  // They are hashed, but not passed to the sink.
+    skipped_bytes_ += bytes.size();
+    chunks_.append_bytes(bytes);
+  }
 
   // Writes the received bytes even if it throws.
   void fetch_remainder(const std::function<bool()>& is_cancelled) {
@@ -118,6 +111,11 @@ class Download {
   }
 
  private:
+  void write_chunk(const Fragment& chunk) {
+    const std::uint64_t begin = std::max<std::uint64_t>(chunk.offset, skipped_bytes_);
+    if (begin < chunk.get_range().end) sink_(chunk.data.get_view().subspan(begin - chunk.offset));
+  }
+
   void receive_remainder(const std::function<bool()>& is_cancelled) {
     std::optional<MonotonicTime> deadline;
     std::uint64_t retry_offset = 0;
@@ -149,21 +147,19 @@ class Download {
 
   ApiClient& client_;
   const Json& transfer_;
-  ChunkPipeline chunks_;
+  const ByteSink sink_;
+  std::atomic<std::uint64_t> skipped_bytes_ = 0;
+  ChunkPipeline chunks_{{.write_chunk = std::bind_front(&Download::write_chunk, this)}};
 };
 
-// Appends to what an earlier run has left in `path`.
-void complete_file(ApiClient& client, const Json& transfer, DownloadDirectory& staging, const Path& path) {
-  PosixFileSystem file_system;
-  const auto file = file_system.open_file(path, OpenMode::kCreateIfMissing, CacheMode::kBuffered);
-  // An archive is read again to unpack it, so it stays in the page cache.
-  BulkWriter direct_file(file_system, path);
-  Download download(client, transfer, file->get_size(), [&](std::uint64_t offset, ByteView bytes) {
-    transfer["is_directory"] == true ? file->write_at(offset, bytes) : direct_file.write_at(offset, bytes);
-  });
-  BulkReader(file_system, path, CacheMode::kBuffered).read_to_end([&](ByteView bytes) {
-    download.skip_bytes(bytes);
-  });
+// Appends to what an earlier run has left. Returns the path of the verified file, or of the unpacked
+// directory.
+Path complete_download(ApiClient& client, const Json& transfer, DownloadDirectory& staging) {
+  Path path = staging.get_path() / transfer["sha256"].get<std::string>();
+  const bool is_directory = transfer["is_directory"] == true;
+  DownloadFiles files(path, is_directory);
+  Download download(client, transfer, std::bind_front(&DownloadFiles::append_bytes, &files));
+  files.read_stored_bytes(std::bind_front(&Download::skip_bytes, &download));
   const bool is_resumed = download.get_offset() > 0;
   if (is_resumed) fmt::print(stderr, "obt: resuming the download at offset {}\n", download.get_offset());
   try {
@@ -177,11 +173,17 @@ void complete_file(ApiClient& client, const Json& transfer, DownloadDirectory& s
     throw;
   }
   if (is_resumed && !download.is_intact()) {  // A power loss may have damaged the first part.
-    file->set_size(0);
-    return complete_file(client, transfer, staging, path);
+    files.discard_bytes();
+    return complete_download(client, transfer, staging);
   }
   download.check_digest();
-  if (transfer["is_directory"] != true) file->sync_data();
+  if (is_directory) {
+    path = staging.get_path() / "unpacked";
+    files.unpack_archive(path);
+  } else {
+    files.sync_file();
+  }
+  return path;
 }
 
 // NFS and FUSE lack RENAME_NOREPLACE. There link() refuses an existing file, and rename() replaces no
@@ -197,24 +199,12 @@ void move_download(const Path& staged_path, const Path& destination, RenameMode 
   PosixFileSystem().rename_path(staged_path, destination, RenameMode::kReplace);
 }
 
-// Returns the path of the verified file, or of the unpacked directory.
 Path stage_download(ApiClient& client, const Json& transfer, DownloadDirectory& staging) {
   client.set_cancellation_check([&] { return staging.is_interrupted(); });
-  Path file_path = staging.get_path() / transfer["sha256"].get<std::string>();
-  try {
-    complete_file(client, transfer, staging, file_path);
-  } catch (const Error&) {
-    client.set_cancellation_check([] { return false; });  // The client outlives `staging`.
-    throw;
-  }
-  client.set_cancellation_check([] { return false; });
-  if (transfer["is_directory"] != true) return file_path;
-  PosixFileSystem file_system;
-  Path directory = staging.get_path() / "unpacked";
-  const std::vector<BlockingJob> jobs = begin_unpacking(file_system, file_path, directory);
-  run_parallel_jobs(
-      jobs.size(), [&](std::size_t index) { jobs[index](); }, kUnpackingThreadCount);
-  return directory;
+  // The client outlives `staging`.
+  const std::shared_ptr<void> check_reset(
+      nullptr, [&](void*) { client.set_cancellation_check([] { return false; }); });
+  return complete_download(client, transfer, staging);
 }
 
 }  // namespace
@@ -259,8 +249,7 @@ void check_destination(const Path& destination, const Json& file, bool should_re
 ExitStatus fetch_file(ClientSession& session, Json file, const std::string& name, const Path& target,
                       bool should_replace) {
   if (target == "-") {
-    Download download(session.client, file, /*stored_bytes=*/0,
-                      [](std::uint64_t, ByteView bytes) { write_standard_output(bytes); });
+    Download download(session.client, file, write_standard_output);
     download.fetch_remainder([] { return false; });
     download.check_digest();
     return ExitStatus::kSuccess;

@@ -19,6 +19,8 @@ class FileReader {
     // Files in /proc report size 0 whatever their content, so they are read like pipes.
     const off_t size = version_.status.st_size - lseek(file_.get(), 0, SEEK_CUR);
     if (S_ISREG(version_.status.st_mode) && size > 0) remaining_bytes_ = size;
+    // With the default of 64 KiB, the writer and the reader mostly wait for each other.
+    if (S_ISFIFO(version_.status.st_mode)) fcntl(file_.get(), F_SETPIPE_SZ, static_cast<int>(kMebibyte));
   }
 
   std::optional<std::uint64_t> get_remaining_bytes() const { return remaining_bytes_; }

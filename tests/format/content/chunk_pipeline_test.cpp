@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "format/content/memory_codec.h"
+
 namespace obt {
 namespace {
 
@@ -48,6 +50,14 @@ TEST(ChunkPipelineTest, WritesNothingAfterAFailedChunkAndNeverFinishes) {
               testing::Throws<Error>(testing::Property(&Error::get_code, ErrorCode::kStorageExhausted)));
   EXPECT_THROW(pipeline.finish_stream(), Error);
   EXPECT_EQ(last_offset, 3 * kMebibyte);
+}
+
+TEST(SliceStatesTest, EncoderRecordsTheStateBetweenTwoSlices) {
+  const Bytes file(kMinimumSliceBytes + 1);
+  Sha256Hasher hasher;
+  hasher.append_bytes(ByteView(file).first(kMinimumSliceBytes));
+  EXPECT_EQ(encode_in_memory(file).file.slice_states.list_states(file.size()),
+            std::vector{hasher.get_state()});
 }
 
 }  // namespace
