@@ -5,6 +5,7 @@ With --ring-mbps, it compares the scheduled plan without and with crosslinks ins
 """
 
 import argparse
+import dataclasses
 import json
 import random
 import statistics
@@ -27,10 +28,7 @@ from plan_scorer import (
 from planning_cases import GEOMETRIES, ORIGIN, Geometry, run_scheduler, write_case
 from scenario_files import PLAN_HEADER, TRANSFER_HEADER, format_node, read_rows, write_lines
 
-TIME_SCALE = 100
-BANDWIDTH_SCALE = 0.05
-PUSH_PERIOD_S = 12 * 3600
-RUN_PERIOD_S = 17 * 3600
+DRAIN_PERIOD_S = 5 * 3600
 DRIFT_PROBABILITY = 0.3
 DELAY_MS = 5
 RING_DELAY_MS = 24  # Once around an orbit, scaled as DELAY_MS is.
@@ -41,18 +39,29 @@ PULL_LEAD_TIME_S = 6 * 3600  # Every shard is put and requested this long before
 OFFERED_BYTES_PER_DAY = 260e9  # For each node. It exceeds what the uplink carries.
 
 
-def format_rows(contact: Contact, start: float, end: float) -> list[str]:
+@dataclasses.dataclass
+class Scale:
+    time: float  # The run is this many times shorter than the period that it stands for.
+    bandwidth: float
+    push_period_s: float
+
+    @property
+    def run_period_s(self) -> float:
+        return self.push_period_s + DRAIN_PERIOD_S
+
+
+def format_rows(scale: Scale, contact: Contact, start: float, end: float) -> list[str]:
     """The scaled rows of the part of `contact` from `start` to `end`."""
-    rows = [(max(row[0], start), min(row[1], end, RUN_PERIOD_S), row[2]) for row in contact.rows]
+    rows = [(max(row[0], start), min(row[1], end, scale.run_period_s), row[2]) for row in contact.rows]
     return [
-        f"{contact.node},{contact.station},{row_start / TIME_SCALE:.6f},{row_end / TIME_SCALE:.6f},"
-        f"{mbps * BANDWIDTH_SCALE},{UPLINK_MBPS * BANDWIDTH_SCALE}"
+        f"{contact.node},{contact.station},{row_start / scale.time:.6f},{row_end / scale.time:.6f},"
+        f"{mbps * scale.bandwidth},{UPLINK_MBPS * scale.bandwidth}"
         for row_start, row_end, mbps in rows
         if row_end - row_start >= 0.001
     ]
 
 
-def format_actual_rows(contact: Contact, seed: int) -> list[str]:
+def format_actual_rows(scale: Scale, contact: Contact, seed: int) -> list[str]:
     """A pass fails, or its contact starts late and ends early, in the same way under both plans."""
     generator = random.Random(f"{seed} {contact.pass_index}")
     if generator.random() < FAILURE_PROBABILITY:
@@ -61,23 +70,23 @@ def format_actual_rows(contact: Contact, seed: int) -> list[str]:
     start = contact.start + generator.uniform(0, 0.2) * drift_s
     end = contact.end - generator.uniform(0, 0.3) * drift_s
     loss_percent = generator.uniform(3, 8)
-    return [f"{row},{loss_percent:.1f},{DELAY_MS}" for row in format_rows(contact, start, end)]
+    return [f"{row},{loss_percent:.1f},{DELAY_MS}" for row in format_rows(scale, contact, start, end)]
 
 
-def delay_rows(rows: list[str], columns: list[int], delay_s: float) -> list[str]:
+def delay_rows(scale: Scale, rows: list[str], columns: list[int], delay_s: float) -> list[str]:
     """Adds the true-scale delay_s to the times in `columns` of each CSV row."""
     return [
         ",".join(
-            f"{float(field) + delay_s / TIME_SCALE:.6f}" if column in columns else field
+            f"{float(field) + delay_s / scale.time:.6f}" if column in columns else field
             for column, field in enumerate(row.split(","))
         )
         for row in rows
     ]
 
 
-def write_shards(directory: Path, corpus: bytes, nodes: list[str], seed: int) -> list[str]:
+def write_shards(scale: Scale, directory: Path, corpus: bytes, nodes: list[str], seed: int) -> list[str]:
     """Writes a different excerpt of `corpus` for each pull, and returns the pulls' rows."""
-    node_bytes = OFFERED_BYTES_PER_DAY * PUSH_PERIOD_S / DAY_S * BANDWIDTH_SCALE / TIME_SCALE
+    node_bytes = OFFERED_BYTES_PER_DAY * scale.push_period_s / DAY_S * scale.bandwidth / scale.time
     shard_count = round(node_bytes / SHARD_BYTES) * len(nodes)
     rows = []
     for index, offset in enumerate(random.Random(seed).sample(range(len(corpus) - SHARD_BYTES), shard_count)):
@@ -90,36 +99,36 @@ def write_shards(directory: Path, corpus: bytes, nodes: list[str], seed: int) ->
 
 
 def write_scenario(
-    directory: Path, plan: list[Contact], pushes: list[tuple[float, str]], seed: int, corpus: bytes = b""
+    scale: Scale, directory: Path, plan: list[Contact], pushes: list[tuple[float, str]], seed: int, corpus: bytes = b""
 ) -> None:
     directory.mkdir()
     nodes = [format_node(name, "orbital") for name in sorted({contact.node for contact in plan})]
     nodes += [format_node(name, "station") for name in sorted({contact.station for contact in plan})]
     nodes += [format_node(f"archive-{index + 1}", "archive") for index in range(GATEWAY_COUNT)]
-    delay_s, period_s = (PULL_LEAD_TIME_S, PULL_LEAD_TIME_S + PUSH_PERIOD_S) if corpus else (0, RUN_PERIOD_S)
-    settings = [f'name = "{directory.name}"', f"seed = {seed}", f"duration_s = {period_s / TIME_SCALE}"]
+    delay_s, period_s = (PULL_LEAD_TIME_S, PULL_LEAD_TIME_S + scale.push_period_s) if corpus else (0, scale.run_period_s)
+    settings = [f'name = "{directory.name}"', f"seed = {seed}", f"duration_s = {period_s / scale.time}"]
     write_lines(directory / "scenario.toml", [*settings, "drain_s = 2", *nodes])
-    planned_rows = [row for contact in plan for row in format_rows(contact, contact.start, contact.end)]
-    write_lines(directory / "plan.csv", [PLAN_HEADER, *delay_rows(planned_rows, [2, 3], delay_s)])
-    actual_rows = [row for contact in plan for row in format_actual_rows(contact, seed)]
+    planned_rows = [row for contact in plan for row in format_rows(scale, contact, contact.start, contact.end)]
+    write_lines(directory / "plan.csv", [PLAN_HEADER, *delay_rows(scale, planned_rows, [2, 3], delay_s)])
+    actual_rows = [row for contact in plan for row in format_actual_rows(scale, contact, seed)]
     write_lines(
         directory / "contacts.csv",
-        [f"{PLAN_HEADER},loss_percent,delay_ms", *delay_rows(actual_rows, [2, 3], delay_s)],
+        [f"{PLAN_HEADER},loss_percent,delay_ms", *delay_rows(scale, actual_rows, [2, 3], delay_s)],
     )
-    size_bytes = round(PUSH_BYTES * BANDWIDTH_SCALE / TIME_SCALE)
-    transfers = [f"{time / TIME_SCALE:.3f},{node},push,checkpoints,{size_bytes},," for time, node in pushes]
-    transfers = delay_rows(transfers, [0], delay_s)
+    size_bytes = round(PUSH_BYTES * scale.bandwidth / scale.time)
+    transfers = [f"{time / scale.time:.3f},{node},push,checkpoints,{size_bytes},," for time, node in pushes]
+    transfers = delay_rows(scale, transfers, [0], delay_s)
     if corpus:
-        transfers += write_shards(directory, corpus, sorted({contact.node for contact in plan}), seed)
+        transfers += write_shards(scale, directory, corpus, sorted({contact.node for contact in plan}), seed)
     write_lines(directory / "transfers.csv", [f"{TRANSFER_HEADER},ordered_by,file", *transfers])
 
 
-def write_rings(directory: Path, geometry: Geometry, mbps: float) -> None:
+def write_rings(scale: Scale, directory: Path, geometry: Geometry, mbps: float) -> None:
     """Joins each satellite to the next one of its plane."""
     count = geometry.plane_count * geometry.plane_size
     rows = [
         f"sat-{index + 1:02},sat-{(index + geometry.plane_count) % count + 1:02},"
-        f"0,{RUN_PERIOD_S / TIME_SCALE},{mbps * BANDWIDTH_SCALE}"
+        f"0,{scale.run_period_s / scale.time},{mbps * scale.bandwidth}"
         for index in range(count)
     ]
     header = "node,peer,start,end,mbps"
@@ -128,17 +137,17 @@ def write_rings(directory: Path, geometry: Geometry, mbps: float) -> None:
     write_lines(directory / "crosslinks.csv", [f"{header},loss_percent,delay_ms", *actual_rows])
 
 
-def summarize_run(output_directory: Path, pushes: list[tuple[float, str]]) -> float:
+def summarize_run(scale: Scale, output_directory: Path, pushes: list[tuple[float, str]]) -> float:
     """Prints true-scale minutes and returns the mean wait. An unfinished push counts until the run ends."""
     report = json.loads((output_directory / "report.json").read_text())
     histories: dict[str, list[tuple[float, float]]] = {}
     for (time, node), row in zip(pushes, report["rows"], strict=True):
-        visible_time = row["visible_s"] * TIME_SCALE if row["state"] == "visible" else RUN_PERIOD_S
+        visible_time = row["visible_s"] * scale.time if row["state"] == "visible" else scale.run_period_s
         histories.setdefault(node, []).append((time, visible_time))
     waits = [(visible - time) / 60 for history in histories.values() for time, visible in history]
     print(
         f"{output_directory.name}: wait={statistics.fmean(waits):.1f} "
-        f"ideal_wait={report['mean_ideal_push_latency_s'] * TIME_SCALE / 60:.1f} "
+        f"ideal_wait={report['mean_ideal_push_latency_s'] * scale.time / 60:.1f} "
         f"p99={statistics.quantiles(waits, n=100)[-1]:.0f} "
         f"safe_age={compute_safe_age(list(histories.values())) / 60:.0f} "
         f"visible={report['transfers']['visible']}/{len(pushes)} "
@@ -148,16 +157,16 @@ def summarize_run(output_directory: Path, pushes: list[tuple[float, str]]) -> fl
     return statistics.fmean(waits)
 
 
-def summarize_pulls(output_directory: Path, push_count: int, node_count: int) -> None:
+def summarize_pulls(scale: Scale, output_directory: Path, push_count: int, node_count: int) -> None:
     """Prints true-scale GB for each node and day. `received` includes the shards that are under way."""
     report = json.loads((output_directory / "report.json").read_text())
     uplink = report["uplink"]
-    scale = TIME_SCALE / BANDWIDTH_SCALE * DAY_S / PUSH_PERIOD_S / node_count / 1e9
+    factor = scale.time / scale.bandwidth * DAY_S / scale.push_period_s / node_count / 1e9
     is_visible = [row["state"] == "visible" for row in report["rows"]]
     print(
-        f"received={uplink['new_bytes'] * uplink['compression_ratio'] * scale:.0f} "
-        f"visible={sum(is_visible[push_count:]) * SHARD_BYTES * scale:.0f} "
-        f"capacity={uplink['capacity_bytes'] * scale:.1f} efficiency={uplink['efficiency']:.3f} "
+        f"received={uplink['new_bytes'] * uplink['compression_ratio'] * factor:.0f} "
+        f"visible={sum(is_visible[push_count:]) * SHARD_BYTES * factor:.0f} "
+        f"capacity={uplink['capacity_bytes'] * factor:.1f} efficiency={uplink['efficiency']:.3f} "
         f"ratio={uplink['compression_ratio']:.2f} "
         f"visible_pushes={sum(is_visible[:push_count])}/{push_count} "
         f"overruns={report['emulator_overrun_count']} violations={len(report['violations'])}"
@@ -174,16 +183,22 @@ def main() -> None:
     parser.add_argument("--geometry", choices=GEOMETRIES, default="sun-synchronous")
     parser.add_argument("--ring-mbps", type=float, help="Run the scheduled plan without and with rings")
     parser.add_argument("--simulate", action="store_true", help="Run in virtual time")
+    parser.add_argument("--time-scale", type=float, default=100, help="The factor of time compression")
+    parser.add_argument("--bandwidth-scale", type=float, default=0.05)
+    parser.add_argument("--push-hours", type=float, default=12)
+    parser.add_argument("--schedule-options", default="", help="For `obt plan schedule`")
+    parser.add_argument("--write-only", action="store_true", help="Write the scenarios, and run none")
     arguments = parser.parse_args()
+    scale = Scale(arguments.time_scale, arguments.bandwidth_scale, arguments.push_hours * 3600)
     root, seed = arguments.output_directory, arguments.seed
     generator = random.Random(seed)
     pushes = sorted(
         (max(0, generator.gauss(time, PUSH_JITTER_S)), node)
         for node, times in write_case(root, GEOMETRIES[arguments.geometry], seed).items()
         for time in times
-        if time < PUSH_PERIOD_S
+        if time < scale.push_period_s
     )
-    run_scheduler(root, "plan.csv", "")
+    run_scheduler(root, "plan.csv", arguments.schedule_options)
     passes = read_contacts(root / "visibility.csv", ORIGIN)
     plans = {
         "first_come": book_first_come(passes, read_rows(root / "stations.csv")),
@@ -194,13 +209,16 @@ def main() -> None:
     corpus = arguments.prose.read_bytes() if arguments.prose else b""
     if corpus:
         plans = {"scheduled": plans["scheduled"]}
-        pushes = [push for push in pushes if push[0] < PUSH_PERIOD_S]
-    processes = []
+        pushes = [push for push in pushes if push[0] < scale.push_period_s]
     for name, plan in plans.items():
         match_passes(plan, passes)
-        write_scenario(root / name, plan, pushes, seed, corpus)
+        write_scenario(scale, root / name, plan, pushes, seed, corpus)
         if name == "rings":
-            write_rings(root / name, GEOMETRIES[arguments.geometry], arguments.ring_mbps)
+            write_rings(scale, root / name, GEOMETRIES[arguments.geometry], arguments.ring_mbps)
+    if arguments.write_only:
+        return
+    processes = []
+    for name in plans:
         command = [
             OBT,
             "lab",
@@ -212,9 +230,9 @@ def main() -> None:
         processes.append(subprocess.Popen(command, stdout=subprocess.DEVNULL))
     exit_statuses = [process.wait() for process in processes]
     if corpus:
-        summarize_pulls(root / "scheduled_run", len(pushes), len({node for _, node in pushes}))
+        summarize_pulls(scale, root / "scheduled_run", len(pushes), len({node for _, node in pushes}))
         raise SystemExit(any(exit_statuses))
-    baseline_wait, wait = (summarize_run(root / f"{name}_run", pushes) for name in plans)
+    baseline_wait, wait = (summarize_run(scale, root / f"{name}_run", pushes) for name in plans)
     print(f"seed={seed} ratio={wait / baseline_wait:.3f}")
     raise SystemExit(any(exit_statuses))
 
