@@ -99,16 +99,25 @@ def write_shards(scale: Scale, directory: Path, corpus: bytes, nodes: list[str],
 
 
 def write_scenario(
-    scale: Scale, directory: Path, plan: list[Contact], pushes: list[tuple[float, str]], seed: int, corpus: bytes = b""
+    scale: Scale,
+    directory: Path,
+    plan: list[Contact],
+    pushes: list[tuple[float, str]],
+    seed: int,
+    corpus: bytes = b"",
 ) -> None:
     directory.mkdir()
     nodes = [format_node(name, "orbital") for name in sorted({contact.node for contact in plan})]
     nodes += [format_node(name, "station") for name in sorted({contact.station for contact in plan})]
     nodes += [format_node(f"archive-{index + 1}", "archive") for index in range(GATEWAY_COUNT)]
-    delay_s, period_s = (PULL_LEAD_TIME_S, PULL_LEAD_TIME_S + scale.push_period_s) if corpus else (0, scale.run_period_s)
+    delay_s, period_s = (
+        (PULL_LEAD_TIME_S, PULL_LEAD_TIME_S + scale.push_period_s) if corpus else (0, scale.run_period_s)
+    )
     settings = [f'name = "{directory.name}"', f"seed = {seed}", f"duration_s = {period_s / scale.time}"]
     write_lines(directory / "scenario.toml", [*settings, "drain_s = 2", *nodes])
-    planned_rows = [row for contact in plan for row in format_rows(scale, contact, contact.start, contact.end)]
+    planned_rows = [
+        row for contact in plan for row in format_rows(scale, contact, contact.start, contact.end)
+    ]
     write_lines(directory / "plan.csv", [PLAN_HEADER, *delay_rows(scale, planned_rows, [2, 3], delay_s)])
     actual_rows = [row for contact in plan for row in format_actual_rows(scale, contact, seed)]
     write_lines(

@@ -6,6 +6,9 @@ import csv
 import statistics
 import sys
 from pathlib import Path
+from typing import Any
+
+Node = str | tuple[str]  # A tuple is a station.
 
 PAYLOAD_FRACTION = 0.963  # Of a relayed packet.
 # The hop limit, whether a source may have several routes to one station, and whether it can choose among
@@ -18,24 +21,24 @@ VARIANTS = {
 }
 
 
-def read_rows(path):
+def read_rows(path: Path) -> list[dict[str, str]]:
     with path.open() as file:
         return list(csv.DictReader(file))
 
 
-def read_edges(directory):
-    """Returns start, end, tail, head and Mbit/s. A head that is a tuple is a station."""
+def read_edges(directory: Path) -> list[tuple[float, float, Node, Node, float]]:
+    """Returns start, end, tail, head and Mbit/s."""
     edges = []
     for name in ("contacts.csv", "crosslinks.csv"):
         for row in read_rows(directory / name):
             mbps = float(row.get("mbps") or row["downlink_mbps"]) * (1 - float(row["loss_percent"]) / 100)
-            ends = [row["node"], row.get("peer") or (row["station"],)]
+            ends: list[Node] = [row["node"], row.get("peer") or (row["station"],)]
             for tail, head in [ends, ends[::-1]] if "peer" in row else [ends]:
                 edges.append((float(row["start"]), float(row["end"]), tail, head, mbps * PAYLOAD_FRACTION))
     return edges
 
 
-def list_routes(heads, source, hop_limit):
+def list_routes(heads: dict[Node, list[Node]], source: Node, hop_limit: int) -> list[list[Node]]:
     """The shortest route through each neighbor to each pass, the shortest first."""
     routes = []
     for first in heads[source]:
@@ -51,15 +54,21 @@ def list_routes(heads, source, hop_limit):
     return sorted(routes, key=len)
 
 
-def allocate_rates(capacities, sources, hop_limit, is_multipath, has_choice):
+def allocate_rates(
+    capacities: dict[tuple[Node, Node], float],
+    sources: list[str],
+    hop_limit: int,
+    is_multipath: bool,
+    has_choice: bool,
+) -> dict[str, float]:
     heads = collections.defaultdict(list)
     for tail, head in capacities:
         heads[tail].append(head)
 
-    def get_width(route):
+    def get_width(route: list[Node]) -> float:
         return min(capacities[edge] for edge in zip(route, route[1:], strict=False))
 
-    rates = {}
+    rates: dict[str, float] = {}
     for source in sources:
         routes, used_stations, rates[source] = list_routes(heads, source, hop_limit), set(), 0
         if has_choice and not is_multipath:
@@ -76,22 +85,22 @@ def allocate_rates(capacities, sources, hop_limit, is_multipath, has_choice):
     return rates
 
 
-def compute_mean_wait(directory, *variant):
+def compute_mean_wait(directory: Path, *variant: Any) -> float:
     edges = read_edges(directory)
-    pushes = [
+    pushes: list[list[Any]] = [
         [float(row["time"]), row["node"], int(row["size_bytes"]) * 8e-6]
         for row in read_rows(directory / "transfers.csv")
     ]
     change_times = sorted({time for edge in edges for time in edge[:2]} | {push[0] for push in pushes})
-    waits, time = [], 0
+    waits, time = [], 0.0
     for end in change_times:
         while time < end:
-            oldest = {}
+            oldest: dict[str, list[Any]] = {}
             for push in pushes:
                 if push[0] <= time and push[2] > 1e-9:
                     oldest.setdefault(push[1], push)
             capacities = {edge[2:4]: edge[4] for edge in edges if oldest and edge[0] <= time < edge[1]}
-            rates = allocate_rates(capacities, oldest, *variant)
+            rates = allocate_rates(capacities, list(oldest), *variant)
             step = min([end - time, *(oldest[node][2] / rate for node, rate in rates.items() if rate > 0)])
             time = min(end, time + step + 1e-12)
             for node, rate in rates.items():

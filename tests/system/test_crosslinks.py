@@ -4,7 +4,6 @@ import collections
 import csv
 import json
 
-import pytest
 from lab_support import run_obt, write_scenario, write_table
 
 
@@ -74,7 +73,6 @@ def test_push_and_pull_cross_two_relays_and_survive_a_restart_of_one(tmp_path):
     assert [row["state"] for row in report["rows"]] == ["visible", "visible"]
 
 
-@pytest.mark.xfail(strict=True, reason="A relayed contact hides an unplanned pass over the same station")
 def test_source_leaves_a_slow_relay_for_its_own_unplanned_pass(tmp_path):
     scenario = write_scenario(
         tmp_path / "scenario",

@@ -20,6 +20,7 @@ class OutboundFlow {
   void offer_entry(const CustodyEntry& entry);  // Offers last until the contact closes.
   void update_ranks() { queue_.update_ranks(); }
   void discard_read_ahead() { queue_.discard_chunks(); }
+  std::uint64_t get_read_ahead_bytes() const { return queue_.get_read_ahead_bytes(); }
   void send_document(Document document);  // Goes before any transfer, and replaces one that still waits.
   std::uint64_t get_outstanding_bytes() const { return outstanding_bytes_; }  // They await a link report.
   void handle_status(const PeerStatus& status);

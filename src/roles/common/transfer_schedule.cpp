@@ -254,13 +254,11 @@ void TransferSchedule::observe_contacts() {
     const LinkStatus link = link_.get_status(station);
     const bool is_relayed = link.pass_holder != kNoNode;
     const PassGrant grant = context_.link_obstacles.get_pass_grant(station);
-    if (!is_relayed && !grant.has_uplink)
-      last_short_pull_backlog_time_ = context_.get_time();  // Another source fills the uplink.
+    if (!is_relayed && grant.is_uplink_shared) last_short_pull_backlog_time_ = context_.get_time();
     // The rate that other sources leave says nothing about what an admitted deadline would get.
-    const bool has_whole_downlink = grant.has_downlink && !grant.downlink_limit;
     contacts.push_back({station,
                         now - peers_.get_state_age(station),
-                        is_relayed || has_whole_downlink ? link.send_rate : BitRate{},
+                        grant.shared_downlink_capacity.value_or(link.send_rate),
                         measure_uplink(link),
                         link.loss_fraction,
                         is_relayed,

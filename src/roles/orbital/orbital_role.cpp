@@ -28,6 +28,7 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
     if (is_supply_stream(entry.manifest->stream)) statuses_.schedule_updates();
     if (entry.direction != Direction::kPush) return;
     downlink_.add_new_push(entry);
+    pass_claimant_.schedule_update();
     notices_.add_push(entry);
     stale_pushes_.add_push(entry);
   });

@@ -66,6 +66,9 @@ struct LinkStatus {
   // Totals since the process started, from the first to the last packet that arrived in each contact.
   PacketCounts inbound_packets;
   PacketCounts outbound_packets;
+  // Totals of the bundle bytes that used the passes of other nodes.
+  std::uint64_t relayed_sent_bytes = 0;
+  std::uint64_t relayed_received_bytes = 0;
 };
 
 struct RejectedPacketCounts {
@@ -79,6 +82,8 @@ struct RejectedPacketCounts {
     replayed += other.replayed;
   }
 };
+
+struct RelayReport;
 
 // Callbacks run on the engine's thread, never from within a LinkLayer method, and may call any such method.
 class LinkClient {
@@ -109,7 +114,9 @@ class LinkClient {
   virtual void handle_control_message(NodeId peer, ByteView message) = 0;
   virtual void handle_beacon_payload(NodeId peer, ByteView payload) = 0;
   virtual void handle_mismatch(NodeId /*peer*/, const std::optional<PeerMismatch>& /*mismatch*/) {}
-  virtual void handle_pass_grants(const PassGrants& /*grants*/) {}  // Only in a fleet with crosslinks.
+  // Both occur only in a fleet with crosslinks.
+  virtual void handle_pass_grants(const PassGrants& /*grants*/) {}
+  virtual void handle_relay_report(const RelayReport& /*report*/) {}
   // While it is true, an orbital node of a large fleet searches faster for contacts that the plan lacks.
   virtual bool has_transfers() const { return false; }
 };

@@ -16,9 +16,17 @@ struct PassClaim {
   OBT_FIELDS(priority, deadline, submission_time, is_admitted)
 };
 
+// Lower goes first.
+inline auto get_claim_rank(const PassClaim& claim) {
+  return std::tuple(-std::int64_t{claim.priority}, claim.deadline.value_or(WallTime::max()),
+                    claim.submission_time);
+}
+
 struct PassDemand {
   std::optional<PassClaim> downlink;
   std::optional<PassClaim> uplink;
+  // Set once the last data of the downlink's claim has been read ahead: when the link will have sent it.
+  std::optional<MonotonicTime> downlink_end_time;
   bool has_transfers = false;  // They need control messages, also if no data is left.
 
   bool operator==(const PassDemand&) const = default;
@@ -28,10 +36,12 @@ struct PassDemand {
 struct PassGrant {
   bool has_downlink = false;
   bool has_uplink = false;
-  std::optional<BitRate> downlink_limit;  // Applied by the link layer.
+  // Set if the contact's rates do not show those of the node's own pass, because other sources use that pass
+  // or the contact has further routes. It is the capacity of the pass.
+  std::optional<BitRate> shared_downlink_capacity;
+  bool is_uplink_shared = false;
 
   bool operator==(const PassGrant&) const = default;
-  OBT_FIELDS(has_downlink, has_uplink, downlink_limit)
 };
 
 using PassGrants = std::map<NodeId, PassGrant>;  // By station. A station without an entry is not shared.

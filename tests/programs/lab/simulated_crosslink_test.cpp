@@ -234,6 +234,54 @@ TEST_P(CompactCrosslinkTest, SourceUsesPassesInBothDirectionsOfARing) {
   EXPECT_LT(expect_all_visible().push_latency->maximum, 10500ms);
 }
 
+TEST_P(SimulatedCrosslinkTest, SourceUsesBothDirectionsOfARingToOnePass) {
+  const std::vector<NodeId> chain = add_chain(4, /*mbps=*/4);
+  add_crosslink(chain.back(), kSatellite, /*mbps=*/4);
+  add_pass(kStation, 1s, 30s);
+  add_transfer(chain[2], 10s);
+  const Metrics metrics = expect_all_visible();
+  EXPECT_LT(metrics.push_latency->maximum, 14s);  // One direction takes over 21 s.
+  EXPECT_LT(metrics.duplicate_fraction, 0.01);
+}
+
+TEST_P(CompactCrosslinkTest, SourceUsesItsOwnAndAnotherAntennaOfOneStation) {
+  const NodeId source = add_chain(1).back();
+  add_pass(kStation, 1s, 30s);
+  add_pass(kStation, 1s, 30s);
+  scenario.plan[1].node = scenario.contacts[1].node = source;
+  for (ScenarioContact* pass :
+       {&scenario.plan[0], &scenario.plan[1], &scenario.contacts[0], &scenario.contacts[1]})
+    pass->uplink = BitRate::from_mbps(8);
+  for (const Direction direction : {Direction::kPush, Direction::kPull}) {
+    scenario.transfers.clear();
+    add_transfer(source, 12s, 0s, direction);
+    EXPECT_LT(get_visible_time(run_fleet(), 0), 8500ms) << to_string(direction);
+  }
+}
+
+// Each source could have a pass of its own, but the crosslinks carry only one.
+TEST_P(CompactCrosslinkTest, PriorityHoldsOnASharedCrosslink) {
+  const std::vector<NodeId> chain = add_chain(3, /*mbps=*/8);
+  add_pass(kStation, 1s, 30s);
+  add_pass(kOtherStation, 1s, 30s);
+  add_transfer(chain[2], 8s);
+  add_transfer(chain[3], 4s, 3s).priority = 1;
+  for (const bool is_planned : {true, false}) {
+    if (!is_planned) scenario.crosslink_plan.clear();
+    EXPECT_LT(get_visible_time(run_fleet(), 1), 8500ms) << is_planned;
+  }
+}
+
+TEST_P(CompactCrosslinkTest, HolderWithAPartOfItsPassAdmitsAFeasibleDeadline) {
+  add_transfer(add_chain(1, /*mbps=*/6).back(), 20s);
+  add_pass(kStation, 1s, 30s);
+  add_transfer(kSatellite, 20s, 500ms).stream = "other";
+  ScenarioTransfer& push = add_transfer(kSatellite, 3s, 6s);
+  push.deadline = 12s;
+  push.if_infeasible = InfeasiblePolicy::kRefuse;
+  EXPECT_LT(get_visible_time(run_fleet(), 2), 12s);
+}
+
 TEST_P(CompactCrosslinkTest, DeadRelayCostsASecondGivenAnotherRoute) {
   const std::vector<NodeId> chain = add_chain(7);
   add_crosslink(chain.back(), kSatellite);

@@ -9,6 +9,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Pair;
 
 constexpr NodeId kSource = 5;
 
@@ -110,28 +111,29 @@ TEST_F(RelayedContactTest, HolderForwardsNoDamagedUplinkDatagram) {
 }
 
 struct RouteTableTest : testing::Test {
-  std::vector<NodeId> select_hops() {
-    table.select_routes({},
-                        [&](NodeId neighbor) { return std::optional(BitRate::from_mbps(mbps[neighbor])); });
-    return table.get_routes().empty() ? std::vector<NodeId>() : table.get_routes().front().hops;
+  std::vector<std::vector<NodeId>> list_advertised_hops(NodeId neighbor) {
+    table.update_routes();
+    std::vector<std::vector<NodeId>> hops;
+    for (const PassRoute& route : table.list_advertised_routes(neighbor)) hops.push_back(route.hops);
+    return hops;
   }
 
   RouteTable table{1};
-  std::map<NodeId, double> mbps{{2, 100}, {3, 100}};
 };
 
-TEST_F(RouteTableTest, KeepsItsRouteUnlessAnotherIsMuchFaster) {
+TEST_F(RouteTableTest, AdvertisesTheShortestRouteThatAvoidsTheNeighborUnlessAnotherIsMuchFaster) {
+  for (const NodeId neighbor : {2, 3}) table.set_crosslink_rate(neighbor, BitRate::from_mbps(100));
   table.set_neighbor_routes(2, {{.station = 100, .hops = {4, 5}}});
-  EXPECT_THAT(select_hops(), ElementsAre(2, 4, 5));
   table.set_neighbor_routes(3, {{.station = 100, .hops = {5}}});
-  EXPECT_THAT(select_hops(), ElementsAre(2, 4, 5));
-  mbps[2] = 50;
-  EXPECT_THAT(select_hops(), ElementsAre(3, 5));
-  EXPECT_THAT(table.list_advertised_routes(3), IsEmpty());
-  table.remove_neighbor(3);
-  EXPECT_THAT(select_hops(), ElementsAre(2, 4, 5));
-  table.set_neighbor_routes(2, {{.station = 100, .hops = {1, 5}}});
-  EXPECT_THAT(select_hops(), IsEmpty());
+  EXPECT_THAT(list_advertised_hops(9), ElementsAre(ElementsAre(3, 5)));
+  EXPECT_THAT(list_advertised_hops(3), ElementsAre(ElementsAre(2, 4, 5)));
+  EXPECT_EQ(table.get_routes().size(), 2U);
+  table.set_crosslink_rate(3, BitRate::from_mbps(50));
+  EXPECT_THAT(list_advertised_hops(9), ElementsAre(ElementsAre(2, 4, 5)));
+  table.remove_neighbor(2);
+  EXPECT_THAT(list_advertised_hops(9), ElementsAre(ElementsAre(3, 5)));
+  table.set_neighbor_routes(3, {{.station = 100, .hops = {1, 5}}});
+  EXPECT_THAT(list_advertised_hops(9), IsEmpty());
 }
 
 TEST_F(RouteTableTest, AdvertisesOnlyTheNearestPasses) {
@@ -140,25 +142,46 @@ TEST_F(RouteTableTest, AdvertisesOnlyTheNearestPasses) {
     far_routes.push_back({station, {9}});
   table.set_neighbor_routes(2, far_routes);
   table.set_neighbor_routes(3, {{.station = 200}});
-  EXPECT_THAT(select_hops(), ElementsAre(3));
-  EXPECT_EQ(table.list_advertised_routes(4).size(), RouteTable::kMaximumRouteCount);
+  EXPECT_THAT(list_advertised_hops(4).front(), ElementsAre(3));
+  EXPECT_EQ(list_advertised_hops(4).size(), RouteTable::kMaximumRouteCount);
 }
 
-struct CircuitTableTest : testing::Test, NeighborLinks {
-  bool send_message(NodeId neighbor, const RelayMessage& message) override {
-    if (std::holds_alternative<CircuitEnd>(message)) informed_neighbors.push_back(neighbor);
-    return true;
+// Node 1 has crosslinks of 100 Mbit/s to the nodes 2 to 5.
+struct CircuitTableTest : testing::Test, TestNetwork, NeighborLinks {
+  CircuitTableTest() : TestNetwork(LinkProtocol::kCompact) {
+    std::vector<ObservedCrosslink> crosslinks;
+    for (const NodeId neighbor : {2, 3, 4, 5}) crosslinks.push_back({neighbor, {BitRate::from_mbps(100)}});
+    table.set_links(crosslinks, {});
   }
-  std::optional<BitRate> find_planned_rate(NodeId) const override { return std::nullopt; }
+
+  void send_message(NodeId neighbor, const RelayMessage& message) override {
+    if (std::holds_alternative<CircuitEnd>(message)) informed_neighbors.push_back(neighbor);
+    if (const auto* grant = std::get_if<CircuitGrant>(&message))
+      granted_mbps[grant->circuit.source] = grant->limits.downlink.to_mbps();
+  }
+
+  // The circuit goes from node 2 to node 3, and the later hops offer downstream_mbps.
+  void open_circuit(NodeId source, const PassClaim& claim, double downstream_mbps) {
+    table.handle_request(2, {.circuit = {source, 100},
+                             .number = 1,
+                             .remaining_hops = {3},
+                             .downlink = claim,
+                             .limits = {kUnlimitedShare},
+                             .send_time = loop.get_wall_time()});
+    table.handle_grant(3, {{source, 100}, 1, {BitRate::from_mbps(downstream_mbps)}});
+    table.share_links({});
+  }
 
   static constexpr CircuitId kCircuit{9, 100};
-  CircuitTable table{1, *this};
+  SimulatedEventLoop loop{scheduler};
+  CircuitTable table{1, loop, *this};
   std::vector<NodeId> informed_neighbors;  // Of the end of a circuit.
+  std::map<NodeId, double> granted_mbps;   // By source.
 };
 
 TEST_F(CircuitTableTest, NewRouteEndsTheOldOneAndIgnoresItsMessages) {
-  table.handle_request(2, {kCircuit, 1, {3}}, {});
-  table.handle_request(4, {kCircuit, 2, {5}}, {});
+  table.handle_request(2, {kCircuit, 1, {3}});
+  table.handle_request(4, {kCircuit, 2, {5}});
   EXPECT_THAT(informed_neighbors, ElementsAre(2, 3));
   table.handle_end(2, {kCircuit, 1});
   EXPECT_EQ(table.route_datagram(kCircuit, 2, 100), kNoNode);
@@ -171,10 +194,21 @@ TEST_F(CircuitTableTest, NewRouteEndsTheOldOneAndIgnoresItsMessages) {
 
 TEST_F(CircuitTableTest, RefusesCircuitsBeyondItsLimit) {
   for (NodeId source = 10; source < 10 + CircuitTable::kMaximumCircuitCount; ++source)
-    table.handle_request(2, {{source, 100'000}, 1, {3}}, {});
+    table.handle_request(2, {{source, 100'000}, 1, {3}});
   EXPECT_THAT(informed_neighbors, IsEmpty());
-  table.handle_request(4, {kCircuit, 1, {3}}, {});
+  table.handle_request(4, {kCircuit, 1, {3}});
   EXPECT_THAT(informed_neighbors, ElementsAre(4));
+}
+
+TEST_F(CircuitTableTest, EachCircuitGetsWhatTheMoreUrgentOnesLeaveOfACrosslink) {
+  open_circuit(10, {}, 80);
+  open_circuit(11, {.deadline = kSimulationEpoch + 1h}, 60);
+  EXPECT_THAT(granted_mbps, ElementsAre(Pair(10, 40), Pair(11, 60)));
+  open_circuit(12, {.priority = 1}, 70);
+  EXPECT_THAT(granted_mbps, ElementsAre(Pair(10, 0), Pair(11, 30), Pair(12, 70)));
+  table.handle_grant(3, {{12, 100}, 1, {}});
+  table.share_links({});
+  EXPECT_THAT(granted_mbps, ElementsAre(Pair(10, 40), Pair(11, 60), Pair(12, 0)));
 }
 
 }  // namespace

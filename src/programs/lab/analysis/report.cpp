@@ -193,6 +193,8 @@ ReportJson format_report_json(const Scenario& scenario, const Report& report) {
           {"mean_push_latency_s", to_seconds(metrics.push_latency.value_or(Percentiles{}).mean)},
           {"mean_ideal_push_latency_s", to_seconds(metrics.ideal_push_latency.value_or(Percentiles{}).mean)},
           {"ideal_push_latency_with_outages_s", format_percentiles(metrics.ideal_push_latency_with_outages)},
+          {"mean_ideal_push_latency_with_outages_s",
+           to_seconds(metrics.ideal_push_latency_with_outages.value_or(Percentiles{}).mean)},
           {"startup_ms", format_percentiles(metrics.startup_time, 1ms)},
           {"last_byte_to_visible_s", format_percentiles(metrics.last_byte_to_visible)},
           {"feedback_fraction", metrics.feedback_fraction.value_or(0)},

@@ -142,9 +142,12 @@ std::vector<const CustodyEntry*> DownlinkSelector::list_waiting_pushes() const {
 // A push that loses its grant in mid-file yields at once, and what was read ahead may go to another station.
 void DownlinkSelector::handle_grant_change() {
   const std::vector<const CustodyEntry*> pushes = list_waiting_pushes();
-  for (const NodeId station : list_stations()) {
-    if (!may_start_ranges(station) && !pushes.empty() &&
-        !pushes.front()->get_progress(station).in_flight.empty())
+  const std::vector<NodeId> stations = list_stations();
+  const bool has_grant =
+      std::ranges::any_of(stations, std::bind_front(&DownlinkSelector::may_start_ranges, this));
+  for (const NodeId station : stations) {
+    if (!may_start_ranges(station) &&
+        (has_grant || (!pushes.empty() && !pushes.front()->get_progress(station).in_flight.empty())))
       flows_.get_flow(station).discard_read_ahead();
   }
   offer_all_entries();

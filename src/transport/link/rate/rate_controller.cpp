@@ -23,6 +23,16 @@ constexpr double kWithinPlanRatio = 1.03;
 constexpr double kPlannedIncreaseExcess = 0.1;
 constexpr Duration kPlanVerificationDuration = 150ms;
 
+// A share of a link.
+constexpr double kRateLimitPerShare = 1.08;  // The excess keeps a queue at the bottleneck.
+constexpr double kRateFloorPerShare = 0.98;
+constexpr double kFloorlessQueueRatio = 1.8;           // Of the target.
+constexpr double kUnsharedFloorPerExpectedRate = 0.2;  // The queue of others would stop the last repairs.
+constexpr double kPlausibleCapacityPerShare = 0.8;
+constexpr double kSuspectSharedLossFraction = 0.08;
+constexpr Duration kSharedQueueDrainDuration = 60ms;
+constexpr Duration kShareConfirmationTimeout = 600ms;
+
 // kProbing.
 constexpr double kFirstProbeIncrease = 0.2;  // After kRegulating.
 constexpr double kMaximumProbeIncrease = 1.1;
@@ -123,8 +133,33 @@ void RateController::set_expected_rate(MonotonicTime now, BitRate expected_rate)
   discard_measurements(now);
 }
 
-void RateController::set_rate_limit(std::optional<BitRate> limit) {
-  rate_limit_ = clamp_rate(to_bytes_per_second(limit.value_or(kMaximumRate)));
+void RateController::set_share(MonotonicTime now, std::optional<BitRate> share) {
+  const double previous_share = std::exchange(share_, to_bytes_per_second(share.value_or(BitRate())));
+  has_zero_share_ = share == BitRate{};
+  if (!has_zero_share_)
+    rate_limit_ = share ? clamp_rate(kRateLimitPerShare * share_) : to_bytes_per_second(kMaximumRate);
+  if (std::min(capacity_, previous_share) >= kPlausibleCapacityPerShare * share_ ||
+      previous_share < kPlausibleCapacityPerShare * share_)
+    share_confirmation_time_ = now;
+  is_share_plausible_ = now < share_confirmation_time_ + kShareConfirmationTimeout;
+}
+
+// Each contact would drain a common queue as if it alone had built it, and together they would leave the link
+// idle. The shares fit the link, unless its plan is wrong.
+double RateController::get_rate_floor() const {
+  if (has_zero_share_) return kUnsharedFloorPerExpectedRate * expected_rate_;
+  const bool has_long_queue = queue_.get_delay() > kFloorlessQueueRatio * queue_.get_target_delay();
+  return is_share_plausible_ && !has_long_queue ? kRateFloorPerShare * share_ : 0;
+}
+
+// A contact that starts behind the full queue of another takes that delay for the path's. It then sees only
+// loss, and its limit prevents the probe that would show the overflow.
+void RateController::drain_shared_queue() {
+  if (share_ == 0 || has_drained_shared_queue_ || queue_.get_delay() > queue_.get_target_delay() ||
+      sustained_.loss_fraction < kSuspectSharedLossFraction + sustained_.get_loss_uncertainty())
+    return;
+  has_drained_shared_queue_ = true;
+  drain_duration_ = kSharedQueueDrainDuration;
 }
 
 void RateController::restore_expected_rate(MonotonicTime now) {
@@ -144,6 +179,7 @@ void RateController::handle_sample(MonotonicTime now, const PathSample& sample, 
   backlog_end_time_ = {};  // This packet was behind the backlog.
   if (correct_high_capacity(now, sample) || correct_low_capacity(now, sample) || !update_measurements(sample))
     return;
+  drain_shared_queue();
   if (state_ == RateState::kShallowBuffer) return track_delivery(now, sample);
   if (detect_hidden_overflow(sample)) return enter_shallow_buffer(now);
   if (correct_random_loss(now) || correct_base_delay(now)) return;

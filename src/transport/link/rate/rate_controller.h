@@ -23,14 +23,15 @@ class RateController {
   RateController(const RateController&) = delete;
   RateController& operator=(const RateController&) = delete;
 
-  BitRate get_rate() const { return to_bit_rate(std::min(rate_, rate_limit_)); }
+  BitRate get_rate() const { return to_bit_rate(std::min(std::max(rate_, get_rate_floor()), rate_limit_)); }
   BitRate get_capacity() const { return to_bit_rate(capacity_); }
   PacingPolicy get_pacing_policy() const;
   MonotonicTime get_step_time() const { return step_time_; }
   void set_expected_rate(MonotonicTime now, BitRate expected_rate);
-  void set_rate_limit(std::optional<BitRate> limit);
+  // On a link that several contacts share, the rate stays close to this contact's share. With a share of 0,
+  // the last packets and repairs keep the previous limit.
+  void set_share(MonotonicTime now, std::optional<BitRate> share);
   void restore_expected_rate(MonotonicTime now);  // After other senders have left the bottleneck.
-  bool has_queue() const { return queue_.get_delay() > queue_.get_negligible_delay() / 2; }
   void start_probing(MonotonicTime now);
   // The reports of an overflow would then take seconds, so the rate rises only in small steps.
   void set_feedback_scarce(bool is_scarce) { is_feedback_scarce_ = is_scarce && is_space_link(); }
@@ -52,6 +53,7 @@ class RateController {
   double get_plausible_capacity() const {
     return is_space_link() ? std::max(expected_rate_, peak_delivery_rate_) : peak_delivery_rate_;
   }
+  double get_rate_floor() const;
   void update_batch_interval();
   bool update_measurements(const PathSample& sample);  // Returns whether they are new.
   void discard_measurements(MonotonicTime now);
@@ -62,6 +64,7 @@ class RateController {
   bool correct_random_loss(MonotonicTime now);
   bool correct_base_delay(MonotonicTime now);
 
+  void drain_shared_queue();
   bool detect_hidden_overflow(const PathSample& sample);
   RateState select_state() const;
   bool has_capacity_increased() const;
@@ -81,6 +84,11 @@ class RateController {
   double expected_rate_;
   double rate_;
   double rate_limit_ = std::numeric_limits<double>::max();
+  double share_ = 0;
+  MonotonicTime share_confirmation_time_;  // When it last rose, or the capacity was close to it.
+  bool is_share_plausible_ = false;
+  bool has_zero_share_ = false;
+  bool has_drained_shared_queue_ = false;
   double capacity_;
   double uncongested_capacity_ = 0;  // capacity_ when the queue was last below its target.
   double peak_delivery_rate_ = 0;    // Since expected_rate_ last changed.

@@ -4,74 +4,91 @@ namespace obt {
 namespace {
 
 constexpr Duration kClaimClockTolerance = 2s;  // It exceeds the delay of a request.
+constexpr Duration kUsagePeriod = 200ms;
+constexpr Duration kMaximumRequestDuration = 10s;  // Of each duration in a request.
+constexpr double kAnnouncedRateChange = 0.015;
+constexpr CircuitRates kUnlimitedShares{kUnlimitedShare, kUnlimitedShare};
 
-// Converts the times of a source whose clock is wrong, so that it gains and loses no precedence by that.
-std::optional<PassClaim> convert_claim(std::optional<PassClaim> claim, WallTime send_time,
-                                       WallTime wall_time) {
+// Converts the times of a sender whose clock is wrong, so that it gains and loses no precedence by that.
+void convert_claim(std::optional<PassClaim>& claim, WallTime send_time, WallTime wall_time) {
   const auto clamp_time = [](WallTime time) {
     return std::clamp(time, WallTime(), WallTime(std::chrono::years(130)));
   };
   const Duration offset = clamp_time(wall_time) - clamp_time(send_time);
-  if (!claim || std::chrono::abs(offset) < kClaimClockTolerance) return claim;
+  if (!claim || std::chrono::abs(offset) < kClaimClockTolerance) return;
   claim->submission_time = clamp_time(claim->submission_time) + offset;
   if (claim->deadline) claim->deadline = clamp_time(*claim->deadline) + offset;
-  return claim;
+}
+
+BitRate convert_to_rate(double mbps) { return BitRate::from_mbps(std::min(mbps, kUnlimitedShare.to_mbps())); }
+
+// Stores `rates` in sent_rates and returns true if they differ enough to be sent.
+bool update_sent_rates(std::optional<CircuitRates>& sent_rates, const CircuitRates& rates) {
+  const auto is_similar = [](BitRate sent, BitRate rate) {
+    return std::abs(rate.to_mbps() - sent.to_mbps()) <= kAnnouncedRateChange * sent.to_mbps();
+  };
+  if (sent_rates && is_similar(sent_rates->downlink, rates.downlink) &&
+      is_similar(sent_rates->uplink, rates.uplink))
+    return false;
+  sent_rates = rates;
+  return true;
 }
 
 }  // namespace
 
-void CircuitTable::handle_request(NodeId neighbor, CircuitRequest request, WallTime wall_time) {
+void CircuitTable::handle_request(NodeId sender, CircuitRequest request) {
   const CircuitId id = request.circuit;
   const bool is_holder = request.remaining_hops.empty();
   const NodeId downstream = is_holder ? id.station : request.remaining_hops.front();
   if (const auto known = circuits_.find(id);
-      known != circuits_.end() &&
-      std::tie(known->second.number, known->second.upstream, known->second.downstream) !=
-          std::tie(request.number, neighbor, downstream))
+      known != circuits_.end() && id.source != self_ &&
+      std::tie(known->second.request.number, known->second.upstream, known->second.downstream) !=
+          std::tie(request.number, sender, downstream))
     end_circuit(known, /*informed_node=*/kNoNode);
-  bool is_accepted = id.source != self_ && downstream != neighbor &&
-                     request.remaining_hops.size() < kMaximumHopCount &&
-                     (circuits_.size() < kMaximumCircuitCount || circuits_.contains(id));
-  if (is_accepted && is_holder) {
-    is_accepted = passes_.contains(id.station);
-    if (is_accepted) add_applicant(neighbor, request, wall_time);
-  } else if (is_accepted) {
-    request.remaining_hops.erase(request.remaining_hops.begin());
-    is_accepted = neighbors_.send_message(downstream, request);
+  const bool is_valid = (id.source == self_) == (sender == self_) && downstream != sender &&
+                        request.remaining_hops.size() <= kMaximumHopCount;
+  const bool has_link =
+      is_holder ? passes_.contains(downstream) : downstream != id.station && crosslinks_.contains(downstream);
+  if (!is_valid || !has_link ||
+      (sender != self_ && circuits_.size() >= kMaximumCircuitCount && !circuits_.contains(id))) {
+    if (sender != self_) neighbors_.send_message(sender, CircuitEnd{id, request.number});
+    return;
   }
-  if (is_accepted) {
-    circuits_.try_emplace(id, Circuit{request.number, neighbor, downstream});
-  } else {
-    neighbors_.send_message(neighbor, CircuitEnd{id, request.number});
-  }
+  if (!is_holder) request.remaining_hops.erase(request.remaining_hops.begin());
+  convert_claim(request.downlink, request.send_time, loop_.get_wall_time());
+  convert_claim(request.uplink, request.send_time, loop_.get_wall_time());
+  request.round_trip_time = std::clamp<Duration>(request.round_trip_time, 0s, kMaximumRequestDuration);
+
+  Circuit& circuit = circuits_[id];
+  if (request.downlink != circuit.request.downlink || request.uplink != circuit.request.uplink ||
+      request.downlink_duration.has_value() != circuit.downlink_end_time.has_value())
+    circuit.sent_request_limits.reset();
+  circuit.downlink_end_time.reset();
+  if (request.downlink_duration)
+    circuit.downlink_end_time =
+        loop_.get_time() + std::clamp<Duration>(*request.downlink_duration, 0s, kMaximumRequestDuration);
+  circuit.request = std::move(request);
+  circuit.upstream = sender;
+  circuit.downstream = downstream;
+  if (is_holder) circuit.downstream_limits = kUnlimitedShares;
 }
 
-void CircuitTable::add_applicant(NodeId neighbor, const CircuitRequest& request, WallTime wall_time) {
-  SharedPass& pass = passes_.at(request.circuit.station);
-  const std::optional<BitRate> crosslink_rate = neighbors_.find_planned_rate(neighbor);
-  pass.downlink.set_applicant(request.circuit.source,
-                              {convert_claim(request.downlink, request.send_time, wall_time),
-                               request.crosslink_rate, neighbor, crosslink_rate});
-  pass.uplink.set_applicant(request.circuit.source,
-                            {convert_claim(request.uplink, request.send_time, wall_time),
-                             request.crosslink_rate, neighbor, crosslink_rate});
-}
-
-void CircuitTable::handle_grant(NodeId neighbor, const CircuitGrant& grant) {
+void CircuitTable::handle_grant(NodeId sender, const CircuitGrant& grant) {
   const auto entry = circuits_.find(grant.circuit);
-  if (entry != circuits_.end() && entry->second.number == grant.number &&
-      entry->second.downstream == neighbor)
-    neighbors_.send_message(entry->second.upstream, grant);
+  if (entry != circuits_.end() && entry->second.request.number == grant.number &&
+      entry->second.downstream == sender)
+    entry->second.downstream_limits = grant.limits;
 }
 
-void CircuitTable::handle_end(NodeId neighbor, const CircuitEnd& end) {
+void CircuitTable::handle_end(NodeId sender, const CircuitEnd& end) {
   const auto entry = circuits_.find(end.circuit);
-  if (entry != circuits_.end() && entry->second.number == end.number &&
-      (entry->second.upstream == neighbor || entry->second.downstream == neighbor))
-    end_circuit(entry, neighbor);
+  if (entry != circuits_.end() && entry->second.request.number == end.number &&
+      (entry->second.upstream == sender || entry->second.downstream == sender))
+    end_circuit(entry, sender);
 }
 
 void CircuitTable::remove_neighbor(NodeId neighbor) {
+  crosslinks_.erase(neighbor);
   for (auto entry = circuits_.begin(); entry != circuits_.end();) {
     const bool is_adjacent = entry->second.upstream == neighbor || entry->second.downstream == neighbor;
     entry = is_adjacent ? end_circuit(entry, neighbor) : std::next(entry);
@@ -81,59 +98,218 @@ void CircuitTable::remove_neighbor(NodeId neighbor) {
 CircuitTable::Circuits::iterator CircuitTable::end_circuit(Circuits::iterator circuit, NodeId informed_node) {
   const auto& [id, state] = *circuit;
   for (const NodeId node : {state.upstream, state.downstream}) {
-    if (node != informed_node && node != id.station)
-      neighbors_.send_message(node, CircuitEnd{id, state.number});
-  }
-  if (const auto pass = passes_.find(state.downstream); pass != passes_.end()) {
-    pass->second.downlink.remove_applicant(id.source);
-    pass->second.uplink.remove_applicant(id.source);
+    if (node != informed_node && node != id.station && node != self_)
+      neighbors_.send_message(node, CircuitEnd{id, state.request.number});
   }
   return circuits_.erase(circuit);
+}
+
+std::array<SharedLink*, 2> CircuitTable::list_links(const Circuit& circuit, Direction direction) {
+  const bool is_push = direction == Direction::kPush;
+  std::array<SharedLink*, 2> links{};
+  if (const auto crosslink = crosslinks_.find(is_push ? circuit.downstream : circuit.upstream);
+      crosslink != crosslinks_.end())
+    links[0] = &crosslink->second.outbound;
+  if (const auto pass = passes_.find(circuit.downstream); pass != passes_.end())
+    links[1] = is_push ? &pass->second.downlink : &pass->second.uplink;
+  return links;
+}
+
+void CircuitTable::record_traffic(Circuit& circuit, Direction direction, std::size_t size_bytes) {
+  (direction == Direction::kPush ? circuit.downlink : circuit.uplink).usage.record_traffic(size_bytes);
+  for (SharedLink* link : list_links(circuit, direction)) {
+    if (link != nullptr) link->record_traffic(size_bytes);
+  }
 }
 
 NodeId CircuitTable::route_datagram(const CircuitId& id, NodeId sender, std::size_t packet_bytes) {
   const auto entry = circuits_.find(id);
   if (entry == circuits_.end()) return kNoNode;
-  const Circuit& circuit = entry->second;
+  Circuit& circuit = entry->second;
   if (sender != circuit.upstream && sender != circuit.downstream) return kNoNode;
   const bool is_downlink = sender == circuit.upstream;
-  if (const auto pass = passes_.find(circuit.downstream); pass != passes_.end())
-    (is_downlink ? pass->second.downlink : pass->second.uplink).record_traffic(id.source, packet_bytes);
+  record_traffic(circuit, is_downlink ? Direction::kPush : Direction::kPull, packet_bytes);
+  if (circuit.ends_here()) {
+    RelayedBytes& bytes = relayed_traffic_[id.station][id.source];
+    (is_downlink ? bytes.downlink : bytes.uplink) += packet_bytes;
+  }
   return is_downlink ? circuit.downstream : circuit.upstream;
 }
 
-PassGrants CircuitTable::share_passes(MonotonicTime now, std::span<const OwnPass> own_passes,
-                                      const PassDemand& own_demand) {
+void CircuitTable::set_links(std::span<const ObservedCrosslink> crosslinks,
+                             std::span<const ObservedPass> passes) {
+  for (const ObservedCrosslink& observed : crosslinks) {
+    Crosslink& crosslink = crosslinks_[observed.neighbor];
+    crosslink.outbound.add_observation(observed.outbound);
+    crosslink.round_trip_time = observed.round_trip_time;
+  }
   std::erase_if(passes_, [&](const auto& entry) {
-    return std::ranges::none_of(own_passes,
-                                [&](const OwnPass& pass) { return pass.link.peer == entry.first; });
+    return std::ranges::find(passes, entry.first, &ObservedPass::station) == passes.end();
   });
-  PassGrants own_grants;
-  for (const auto& [path, link, has_downlink_queue] : own_passes) {
-    SharedPass& pass = passes_[link.peer];
-    pass.downlink.set_applicant(self_, {own_demand.downlink});
-    pass.uplink.set_applicant(self_, {own_demand.uplink});
-    if (const std::optional<LinkStatus> previous = std::exchange(pass.own_link, link)) {
-      pass.downlink.record_traffic(self_, link.sent_bytes - previous->sent_bytes);
-      pass.uplink.record_traffic(self_, link.received_bytes - previous->received_bytes);
+  for (const auto& [station, downlink, uplink, own_bytes, planned_end] : passes) {
+    SharedPass& pass = passes_[station];
+    pass.downlink.add_observation(downlink);
+    pass.uplink.add_observation(uplink);
+    if (const std::optional<RelayedBytes> previous = std::exchange(pass.own_bytes, own_bytes)) {
+      record_traffic(pass.own_circuit, Direction::kPush, own_bytes.downlink - previous->downlink);
+      record_traffic(pass.own_circuit, Direction::kPull, own_bytes.uplink - previous->uplink);
+    } else {
+      pass.own_circuit = {.request = {.circuit = {self_, station}, .limits = kUnlimitedShares},
+                          .upstream = self_,
+                          .downstream = station,
+                          .downstream_limits = kUnlimitedShares};
     }
-    pass.downlink.update_grants(now, path.downlink, has_downlink_queue);
-    pass.uplink.update_grants(now, path.uplink, /*has_queue=*/false);
-    own_grants[link.peer] = pass.get_grant(self_);
   }
   for (auto entry = circuits_.begin(); entry != circuits_.end();) {
-    auto& [id, circuit] = *entry;
-    if (circuit.downstream == id.station && !passes_.contains(id.station)) {
-      entry = end_circuit(entry, /*informed_node=*/kNoNode);
-      continue;
-    }
-    ++entry;
-    if (circuit.downstream != id.station) continue;
-    const PassGrant grant = passes_.at(id.station).get_grant(id.source);
-    if (std::exchange(circuit.sent_grant, grant) != grant)
-      neighbors_.send_message(circuit.upstream, CircuitGrant{id, circuit.number, grant});
+    const bool has_ended = entry->second.ends_here() && !passes_.contains(entry->first.station);
+    entry = has_ended ? end_circuit(entry, /*informed_node=*/kNoNode) : std::next(entry);
   }
-  return own_grants;
+}
+
+std::vector<CircuitTable::Circuit*> CircuitTable::list_circuits() {
+  std::vector<Circuit*> circuits;
+  circuits.reserve(passes_.size() + circuits_.size());
+  for (auto& [station, pass] : passes_) circuits.push_back(&pass.own_circuit);
+  for (auto& [id, circuit] : circuits_) circuits.push_back(&circuit);
+  return circuits;
+}
+
+void CircuitTable::end_usage_period() {
+  const Duration duration = loop_.get_time() - std::exchange(period_start_, loop_.get_time());
+  for (auto& [neighbor, crosslink] : crosslinks_) crosslink.outbound.end_period(duration);
+  for (auto& [station, pass] : passes_) {
+    pass.downlink.end_period(duration);
+    pass.uplink.end_period(duration);
+  }
+  for (Circuit* circuit : list_circuits()) {
+    const auto has_queue = [&](Direction direction) {
+      return std::ranges::any_of(list_links(*circuit, direction),
+                                 [](const SharedLink* link) { return link != nullptr && link->has_queue(); });
+    };
+    circuit->downlink.usage.end_period(duration, has_queue(Direction::kPush));
+    circuit->uplink.usage.end_period(duration, has_queue(Direction::kPull));
+  }
+}
+
+void CircuitTable::share_links(const PassDemand& own_demand) {
+  if (loop_.get_time() - period_start_ >= kUsagePeriod) end_usage_period();
+  for (auto& [neighbor, crosslink] : crosslinks_) crosslink.outbound.clear_bookings();
+  for (auto& [station, pass] : passes_) {
+    pass.downlink.clear_bookings();
+    pass.uplink.clear_bookings();
+    pass.has_other_claims = pass.is_downlink_shared = pass.is_uplink_shared = false;
+    pass.own_circuit.request.downlink = own_demand.downlink;
+    pass.own_circuit.request.uplink = own_demand.uplink;
+    pass.own_circuit.downlink_end_time = own_demand.downlink_end_time;
+  }
+
+  // All nodes agree on this order, so a share depends only on earlier ones, and the shares converge. The
+  // holder's admitted deadlines count on its pass, so no other source can take it from them. Among a source's
+  // circuits the shortest go first, which leaves the most to other sources.
+  using Rank = std::tuple<bool, bool, decltype(get_claim_rank({})), NodeId, std::uint8_t, std::uint64_t>;
+  std::vector<std::tuple<Rank, Direction, Circuit*>> flows;
+  has_claims_ = has_ending_claims_ = false;
+  for (Circuit* circuit : list_circuits()) {
+    const CircuitRequest& request = circuit->request;
+    const bool is_own_pass = circuit->upstream == self_ && circuit->ends_here();
+    for (const Direction direction : {Direction::kPush, Direction::kPull}) {
+      const std::optional<PassClaim>& claim =
+          direction == Direction::kPush ? request.downlink : request.uplink;
+      has_claims_ |= claim.has_value();
+      if (!claim && !is_own_pass) {
+        (direction == Direction::kPush ? circuit->downlink : circuit->uplink) = {};
+        continue;
+      }
+      flows.emplace_back(Rank{!claim, !(is_own_pass && claim && claim->is_admitted),
+                              get_claim_rank(claim.value_or(PassClaim())), request.circuit.source,
+                              request.hop_count, request.number},
+                         direction, circuit);
+    }
+    has_ending_claims_ |= circuit->downlink_end_time > loop_.get_time();
+  }
+  std::ranges::stable_sort(flows, {}, [](const auto& flow) -> const Rank& { return std::get<Rank>(flow); });
+  for (const auto& [rank, direction, circuit] : flows) book_flow(*circuit, direction);
+  for (auto& [id, circuit] : circuits_) send_changes(circuit);
+}
+
+// A circuit without a claim gets an offer, so that the holder can start at once on a pass that is free.
+void CircuitTable::book_flow(Circuit& circuit, Direction direction) {
+  const bool is_push = direction == Direction::kPush;
+  Flow& flow = is_push ? circuit.downlink : circuit.uplink;
+  const std::array<SharedLink*, 2> links = list_links(circuit, direction);
+  flow.offer = kUnlimitedShare.to_mbps();
+  flow.is_first = true;
+  const MonotonicTime arrival_time = loop_.get_time() + circuit.request.round_trip_time;
+  for (const SharedLink* link : links) {
+    if (link == nullptr) continue;
+    flow.offer = std::min(flow.offer, link->compute_offer(arrival_time));
+    flow.is_first &= !link->is_booked();
+  }
+  const auto rate = is_push ? &CircuitRates::downlink : &CircuitRates::uplink;
+  // The later hops get only what this one delivers.
+  const double delivered_fraction = is_push && links[0] != nullptr ? links[0]->get_delivered_fraction() : 1;
+  const bool has_claim = (is_push ? circuit.request.downlink : circuit.request.uplink).has_value();
+  const double other_hops_mbps =
+      std::min((circuit.request.limits.*rate).to_mbps(),
+               (circuit.downstream_limits.value_or(CircuitRates()).*rate).to_mbps() / delivered_fraction);
+  const double route_mbps = has_claim ? std::min(flow.offer, other_hops_mbps) : 0;
+  flow.booking = flow.usage.book_rate(route_mbps);
+  for (SharedLink* link : links) {
+    if (link == nullptr) continue;
+    link->add_booking(flow.booking, is_push ? circuit.downlink_end_time : std::nullopt);
+    if (has_claim && flow.offer == 0 && other_hops_mbps > 0) link->add_waiting_circuit(arrival_time);
+  }
+  if (circuit.ends_here() && circuit.upstream != self_) {
+    SharedPass& pass = passes_.at(circuit.downstream);
+    pass.has_other_claims = true;
+    (is_push ? pass.is_downlink_shared : pass.is_uplink_shared) |= route_mbps > 0;
+  }
+}
+
+void CircuitTable::send_changes(Circuit& circuit) {
+  const Crosslink* next = circuit.ends_here() ? nullptr : &crosslinks_.at(circuit.downstream);
+  const double delivered_fraction = next != nullptr ? next->outbound.get_delivered_fraction() : 1;
+  const CircuitRates& upstream = circuit.request.limits;
+  if (next != nullptr &&
+      update_sent_rates(circuit.sent_request_limits,
+                        {convert_to_rate(std::min(circuit.downlink.offer, upstream.downlink.to_mbps()) *
+                                         delivered_fraction),
+                         convert_to_rate(std::min(circuit.uplink.offer, upstream.uplink.to_mbps()))})) {
+    CircuitRequest request = circuit.request;
+    request.limits = *circuit.sent_request_limits;
+    if (circuit.downlink_end_time) request.downlink_duration = *circuit.downlink_end_time - loop_.get_time();
+    request.round_trip_time += next->round_trip_time;
+    request.send_time = loop_.get_wall_time();
+    neighbors_.send_message(circuit.downstream, request);
+  }
+  const std::optional<CircuitRates>& downstream = circuit.downstream_limits;
+  if (downstream &&
+      update_sent_rates(circuit.sent_grant_limits,
+                        {convert_to_rate(std::min(circuit.downlink.offer,
+                                                  downstream->downlink.to_mbps() / delivered_fraction)),
+                         convert_to_rate(std::min(circuit.uplink.offer, downstream->uplink.to_mbps()))}) &&
+      circuit.upstream != self_) {
+    neighbors_.send_message(circuit.upstream, CircuitGrant{circuit.request.circuit, circuit.request.number,
+                                                           *circuit.sent_grant_limits});
+  }
+}
+
+std::optional<CircuitRates> CircuitTable::find_own_shares(const CircuitId& id) const {
+  const auto entry = circuits_.find(id);
+  return entry != circuits_.end() ? entry->second.sent_grant_limits : std::nullopt;
+}
+
+std::map<NodeId, OwnPassShare> CircuitTable::list_own_pass_shares() const {
+  const auto get_share = [](const Flow& flow) {
+    return flow.is_first && flow.offer > 0 ? std::nullopt : std::optional(convert_to_rate(flow.offer));
+  };
+  std::map<NodeId, OwnPassShare> shares;
+  for (const auto& [station, pass] : passes_) {
+    shares[station] = {get_share(pass.own_circuit.downlink), get_share(pass.own_circuit.uplink),
+                       convert_to_rate(pass.downlink.get_capacity_mbps()), pass.is_downlink_shared,
+                       pass.is_uplink_shared};
+  }
+  return shares;
 }
 
 }  // namespace obt

@@ -26,27 +26,41 @@ struct RouteList {
   OBT_FIELDS(routes)
 };
 
+// One rate for each direction of a circuit.
+struct CircuitRates {
+  BitRate downlink;
+  BitRate uplink;
+
+  bool operator==(const CircuitRates&) const = default;
+  OBT_FIELDS(downlink, uplink)
+};
+
+inline constexpr BitRate kUnlimitedShare = BitRate::from_mbps(1e9);
+
 // Opens or updates a circuit. It travels from the source to the pass holder.
 struct CircuitRequest {
   CircuitId circuit;
   std::uint64_t number = 0;            // The source changes it with the route.
   std::vector<NodeId> remaining_hops;  // After the receiver.
+  std::uint8_t hop_count = 0;          // Of the whole route.
   std::optional<PassClaim> downlink;
   std::optional<PassClaim> uplink;
-  std::optional<BitRate> crosslink_rate;  // Of the route.
-  WallTime send_time;                     // On the clock of the claims.
+  CircuitRates limits;                        // What the hops before the receiver offer.
+  std::optional<Duration> downlink_duration;  // Until the source has sent its last data, if that is soon.
+  Duration round_trip_time{};                 // Of the hops before the receiver.
+  WallTime send_time;                         // On the clock of the claims.
 
-  bool operator==(const CircuitRequest&) const = default;
-  OBT_FIELDS(circuit, number, remaining_hops, downlink, uplink, crosslink_rate, send_time)
+  OBT_FIELDS(circuit, number, remaining_hops, hop_count, downlink, uplink, limits, downlink_duration,
+             round_trip_time, send_time)
 };
 
 // It travels from the pass holder to the source.
 struct CircuitGrant {
   CircuitId circuit;
   std::uint64_t number = 0;
-  PassGrant grant;
+  CircuitRates limits;  // What the hops after the receiver offer.
 
-  OBT_FIELDS(circuit, number, grant)
+  OBT_FIELDS(circuit, number, limits)
 };
 
 // It travels away from the node that ended the circuit.

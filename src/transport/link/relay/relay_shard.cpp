@@ -1,33 +1,32 @@
 #include "transport/link/relay/relay_shard.h"
 
 #include "transport/link/relay/crosslink_monitor.h"
+#include "transport/link/relay/pass_monitor.h"
 #include "transport/link/relay/route_table.h"
 #include "transport/link/relay/source_circuits.h"
+#include "transport/link/relay/uplink_tunnel.h"
 
 namespace obt {
 namespace {
 
-constexpr Duration kRelayUpdateInterval = 100ms;  // For timeouts and for the rows of the plan.
+// For timeouts, measurements and the rows of the plan.
+constexpr Duration kIdleUpdateInterval = 100ms;
+constexpr Duration kBusyUpdateInterval = 50ms;
+constexpr Duration kSharingUpdateInterval = 15ms;
+constexpr Duration kRelayReportInterval = 250ms;
 
-ShardEnvironment replace_socket(const ShardEnvironment& environment, DatagramSocket& socket) {
-  return {{environment.cluster, environment.loop, socket},
-          environment.self,
-          environment.boot_id,
-          environment.keys,
-          environment.random,
-          environment.problems};
-}
-
-// It is the socket of its links to stations, and the client of its crosslinks.
-class ForwardingShard final : public RelayShard, SocketDecorator, ShardClient, NeighborLinks {
+// It is the client of its crosslinks.
+class ForwardingShard final : public RelayShard, ShardClient, NeighborLinks {
  public:
   ForwardingShard(const ShardEnvironment& environment, ShardClient& client)
-      : SocketDecorator(environment.socket),
-        environment_(environment),
+      : environment_(environment),
         client_(client),
-        stations_(replace_socket(environment, *this), client),
-        neighbors_(environment, *this, std::bind_front(&ForwardingShard::handle_station_datagram, this)) {
-    stations_.get_context().handle_link_change = [this] { schedule_update(); };
+        stations_(environment, client, std::bind_front(&ForwardingShard::send_own_datagrams, this),
+                  [this] { schedule_update(); }),
+        neighbors_(
+            environment, *this,
+            {.has_crosslinks = true,
+             .handle_foreign_datagram = std::bind_front(&ForwardingShard::handle_station_datagram, this)}) {
     neighbors_.get_context().handle_relayed_segment =
         std::bind_front(&ForwardingShard::handle_relayed_segment, this);
     schedule_update();
@@ -67,22 +66,18 @@ class ForwardingShard final : public RelayShard, SocketDecorator, ShardClient, N
   }
 
  private:
-  // The datagrams of this node's contacts with stations.
-  void send_datagrams(NodeId station, ByteView batch, std::size_t datagram_size) override {
-    const std::map<NodeId, NodeId>& next_hops = stations_.get_context().next_hops;
-    const auto next_hop = next_hops.find(station);
-    if (next_hop == next_hops.end()) return get_socket().send_datagrams(station, batch, datagram_size);
-    const Bytes header = encode_value(CircuitId{environment_.self, station});
-    PeerLink& link = *neighbors_.find_or_create_link(next_hop->second);
-    visit_datagrams(batch, datagram_size,
-                    [&](ByteView datagram) { link.send_relayed_segment(header, datagram); });
+  void send_own_datagrams(const RelayHop& hop, ByteView batch, std::size_t datagram_size) {
+    const Bytes header = encode_value(hop.circuit);
+    visit_datagrams(batch, datagram_size, [&](ByteView datagram) {
+      forward_datagram(environment_.self, header, {hop.circuit, datagram});
+    });
     neighbors_.get_context().batch.flush_datagrams();
   }
 
   void handle_station_datagram(SourceAddress source, ByteView datagram) {
     if (datagram[0] != kRelayedUplinkFirstByte)
       return stations_.handle_datagrams(source, datagram, datagram.size());
-    RejectedPacketCounts& rejected = stations_.get_context().rejected_packets;
+    RejectedPacketCounts& rejected = neighbors_.get_context().rejected_packets;
     try {
       if (const std::optional<RelayedDatagram> relayed = open_relayed_uplink(datagram, environment_.keys))
         return forward_datagram(relayed->circuit.station, encode_value(relayed->circuit), *relayed);
@@ -95,8 +90,6 @@ class ForwardingShard final : public RelayShard, SocketDecorator, ShardClient, N
 
   void handle_relayed_segment(NodeId neighbor, ByteView segment) {
     const RelayedDatagram relayed = parse_relayed_segment(segment);
-    if (relayed.circuit.source == environment_.self)
-      return stations_.handle_datagrams(relayed.circuit.station, relayed.bytes, relayed.bytes.size());
     forward_datagram(neighbor, segment.first(segment.size() - relayed.bytes.size()), relayed);
   }
 
@@ -105,35 +98,28 @@ class ForwardingShard final : public RelayShard, SocketDecorator, ShardClient, N
     const NodeId receiver =
         circuits_.route_datagram(relayed.circuit, sender, relayed.bytes.size() + kIpv4UdpHeaderBytes);
     if (receiver == kNoNode) return;
+    if (receiver == environment_.self)
+      return stations_.handle_datagrams(relayed.circuit.station, relayed.bytes, relayed.bytes.size());
     if (receiver != relayed.circuit.station)
       return neighbors_.find_or_create_link(receiver)->send_relayed_segment(header, relayed.bytes);
     std::ranges::copy(relayed.bytes, downlink_batch_.get_next_datagram().begin());
     downlink_batch_.commit_datagram(receiver, relayed.bytes.size());
   }
 
-  bool send_message(NodeId neighbor, const RelayMessage& message) override {
-    if (!advertised_routes_.contains(neighbor)) return false;
-    neighbors_.send_control_message(neighbor, encode_tagged(message), 0s);
-    return true;
-  }
-
-  std::optional<BitRate> find_planned_rate(NodeId neighbor) const override {
-    const WallTime now = environment_.loop.get_wall_time();
-    const std::optional<PlannedWindow> window =
-        neighbors_.get_links().at(neighbor).build_expectation().window;
-    return window && window->plans_transmission(now) ? std::optional(window->send_rate) : std::nullopt;
+  void send_message(NodeId neighbor, const RelayMessage& message) override {
+    if (advertised_routes_.contains(neighbor))
+      neighbors_.send_control_message(neighbor, encode_tagged(message), 0s);
   }
 
   void handle_contact_state(NodeId neighbor, ContactState state) override {
     schedule_update();
     if (state == ContactState::kOpen) {
-      advertised_routes_[neighbor].clear();
+      advertised_routes_[neighbor].reset();
       return;
     }
     advertised_routes_.erase(neighbor);
     routes_.remove_neighbor(neighbor);
     circuits_.remove_neighbor(neighbor);
-    own_circuits_.remove_neighbor(neighbor);
   }
 
   void handle_control_message(NodeId neighbor, ByteView bytes) override {
@@ -146,16 +132,10 @@ class ForwardingShard final : public RelayShard, SocketDecorator, ShardClient, N
     routes_.set_neighbor_routes(neighbor, list.routes);
   }
   void handle_message(NodeId neighbor, const CircuitRequest& request) {
-    circuits_.handle_request(neighbor, request, environment_.loop.get_wall_time());
+    circuits_.handle_request(neighbor, request);
   }
-  void handle_message(NodeId neighbor, const CircuitGrant& grant) {
-    grant.circuit.source == environment_.self ? own_circuits_.handle_grant(neighbor, grant)
-                                              : circuits_.handle_grant(neighbor, grant);
-  }
-  void handle_message(NodeId neighbor, const CircuitEnd& end) {
-    end.circuit.source == environment_.self ? own_circuits_.handle_end(neighbor, end)
-                                            : circuits_.handle_end(neighbor, end);
-  }
+  void handle_message(NodeId neighbor, const CircuitGrant& grant) { circuits_.handle_grant(neighbor, grant); }
+  void handle_message(NodeId neighbor, const CircuitEnd& end) { circuits_.handle_end(neighbor, end); }
 
   // A crosslink carries no bundles.
   std::optional<OutboundBundle> take_bundle(NodeId) override { return std::nullopt; }
@@ -170,64 +150,79 @@ class ForwardingShard final : public RelayShard, SocketDecorator, ShardClient, N
 
   void schedule_update() { update_timer_.arm_after(0s); }
 
-  std::vector<OwnPass> list_own_passes() const {
-    std::vector<OwnPass> passes;
-    for (const auto& [station, link] : stations_.get_links()) {
-      if (!link.can_carry_relayed_contacts() || !client_.may_transmit(station)) continue;
-      const PathExpectation expectation = link.build_expectation();
-      const BitRate uplink =
-          expectation.receive_rate > BitRate{} ? expectation.receive_rate : expectation.send_rate;
-      passes.push_back({{environment_.self, expectation.send_rate, uplink,
-                         expectation.window.value_or(PlannedWindow()).end},
-                        link.get_status(),
-                        link.has_queue()});
+  std::vector<ObservedCrosslink> observe_crosslinks() {
+    const WallTime wall_time = environment_.loop.get_wall_time();
+    std::vector<ObservedCrosslink> crosslinks;
+    for (const auto& [neighbor, routes] : advertised_routes_) {
+      const PeerLink& link = *neighbors_.find_link(neighbor);
+      const std::optional<PlannedWindow> window = link.build_expectation().window;
+      LinkObservation outbound{.packets = link.get_status().outbound_packets, .counts_all_packets = true};
+      if (window && window->plans_transmission(wall_time)) outbound.planned_rate = window->send_rate;
+      const PathSample* sample = link.find_latest_sample();
+      if (sample != nullptr) outbound.delay = sample->one_way_delay;
+      crosslinks.push_back({neighbor, outbound, sample != nullptr ? sample->round_trip_time : 0s});
+      routes_.set_crosslink_rate(neighbor, outbound.planned_rate);
     }
-    return passes;
+    return crosslinks;
   }
 
-  void apply_grants(PassGrants grants) {
-    for (const auto& [station, grant] : grants_) {
-      if (!grants.contains(station)) stations_.find_or_create_link(station)->set_pass_grant({});
-    }
-    for (auto& [station, grant] : grants) {
-      stations_.find_or_create_link(station)->set_pass_grant(grant);
-      grant.downlink_limit.reset();
-    }
-    if (std::exchange(grants_, grants) != grants) client_.handle_pass_grants(grants);
-  }
-
-  void update_relay_state() {
-    const std::vector<OwnPass> own_passes = list_own_passes();
-    PassGrants grants = circuits_.share_passes(environment_.loop.get_time(), own_passes, demand_);
-
+  void advertise_routes(std::span<const ObservedPass> passes) {
     std::vector<PassRoute> own_routes;
-    own_routes.reserve(own_passes.size());
-    for (const OwnPass& pass : own_passes)
-      own_routes.push_back({.station = pass.link.peer, .path = pass.path});
-    routes_.select_routes(std::move(own_routes), std::bind_front(&ForwardingShard::find_planned_rate, this));
+    own_routes.reserve(passes.size());
+    for (const ObservedPass& pass : passes) {
+      own_routes.push_back({.station = pass.station,
+                            .path = {environment_.self, *pass.downlink.planned_rate,
+                                     *pass.uplink.planned_rate, pass.planned_end}});
+    }
+    routes_.set_own_passes(std::move(own_routes));
+    const bool has_changed = routes_.update_routes();
     for (auto& [neighbor, advertised] : advertised_routes_) {
+      if (advertised && !has_changed) continue;
       const std::vector<PassRoute> routes = routes_.list_advertised_routes(neighbor);
       if (std::exchange(advertised, routes) != routes) send_message(neighbor, RouteList{routes});
     }
+  }
 
-    // A relayed contact starts in a later callback, so the client has its grant first.
-    own_circuits_.update_circuits(routes_.get_routes(), demand_);
-    grants.merge(own_circuits_.list_grants());
-    apply_grants(grants);
+  void send_due_report() {
+    if (environment_.loop.get_time() < next_report_time_) return;
+    next_report_time_ = environment_.loop.get_time() + kRelayReportInterval;
+    RelayReport report{.traffic = circuits_.take_relayed_traffic(), .routes = own_circuits_.list_routes()};
+    for (const auto& [neighbor, routes] : advertised_routes_)
+      report.crosslinks.push_back(neighbors_.get_status(neighbor));
+    client_.handle_relay_report(report);
     crosslink_monitor_.update_problems();
-    update_timer_.arm_after(kRelayUpdateInterval);
+  }
+
+  void update_relay_state() {
+    const std::vector<ObservedPass> passes = pass_monitor_.observe_passes(circuits_);
+    circuits_.set_links(observe_crosslinks(), passes);
+    advertise_routes(passes);
+    own_circuits_.update_circuits(routes_.get_routes(), demand_);
+    circuits_.share_links(demand_);
+    // A relayed contact starts in a later callback, so the client has its grant first.
+    const PassGrants grants = own_circuits_.apply_shares();
+    if (std::exchange(grants_, grants) != grants) client_.handle_pass_grants(grants);
+    send_due_report();
+    const bool is_busy = circuits_.has_claims() || own_circuits_.has_contacts();
+    update_timer_.arm_after(circuits_.has_ending_claims() || (circuits_.has_claims() && !passes.empty())
+                                ? kSharingUpdateInterval
+                            : is_busy ? kBusyUpdateInterval
+                                      : kIdleUpdateInterval);
   }
 
   const ShardEnvironment environment_;
   ShardClient& client_;
-  EncryptedShard stations_;
+  MultipathShard stations_;
   EncryptedShard neighbors_;
-  DatagramBatch downlink_batch_{get_socket()};  // Of other sources.
+  DatagramBatch downlink_batch_{environment_.socket};  // Of other sources.
   RouteTable routes_{environment_.self};
-  std::map<NodeId, std::vector<PassRoute>> advertised_routes_;  // By each neighbor in contact.
-  CircuitTable circuits_{environment_.self, *this};
-  SourceCircuits own_circuits_{*this, stations_};
+  // By each neighbor in contact. Empty until the first list is sent.
+  std::map<NodeId, std::optional<std::vector<PassRoute>>> advertised_routes_;
+  CircuitTable circuits_{environment_.self, environment_.loop, *this};
+  SourceCircuits own_circuits_{circuits_, stations_};
   CrosslinkMonitor crosslink_monitor_{neighbors_};
+  PassMonitor pass_monitor_{stations_.get_subflow(kPrimarySubflow)};
+  MonotonicTime next_report_time_;
   PassDemand demand_;
   PassGrants grants_;
   Timer update_timer_{environment_.loop, [this] { update_relay_state(); }};

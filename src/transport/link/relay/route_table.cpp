@@ -3,7 +3,14 @@
 namespace obt {
 namespace {
 
-constexpr double kRouteChangeRateRatio = 1.5;  // A change of route closes the contacts that use it.
+constexpr double kDetourRateRatio =
+    1.5;  // A longer route is preferred if its crosslinks are this much faster.
+
+// The pass's rate plays no part: its changes arrive later over longer routes, which would then seem faster.
+bool is_detour_faster(const PassRoute& detour, const PassRoute& route) {
+  return detour.crosslink_rate && route.crosslink_rate &&
+         detour.crosslink_rate->to_mbps() > kDetourRateRatio * route.crosslink_rate->to_mbps();
+}
 
 }  // namespace
 
@@ -16,48 +23,52 @@ void RouteTable::set_neighbor_routes(NodeId neighbor, std::vector<PassRoute> rou
     route.hops.insert(route.hops.begin(), neighbor);
     route.path.pass_holder = route.hops.back();
   }
-  neighbor_routes_[neighbor] = std::move(routes);
+  neighbors_[neighbor].routes = std::move(routes);
+  has_changed_ = true;
 }
 
-// The pass's rate plays no part: its changes arrive later over longer routes, which would then seem faster.
-bool RouteTable::is_preferable(const PassRoute& route, const PassRoute& other) const {
-  if (other.hops.empty()) return false;
-  if (route.crosslink_rate && other.crosslink_rate) {
-    const double ratio = route.crosslink_rate->to_mbps() / other.crosslink_rate->to_mbps();
-    if (std::max(ratio, 1 / ratio) > kRouteChangeRateRatio) return ratio > 1;
-  }
-  const auto get_cost = [this](const PassRoute& candidate) {
-    const bool is_current = std::ranges::any_of(routes_, [&](const PassRoute& current) {
-      return current.station == candidate.station && current.hops == candidate.hops;
-    });
-    return std::pair(!is_current, candidate.hops.size());
-  };
-  return get_cost(route) < get_cost(other);
+void RouteTable::set_crosslink_rate(NodeId neighbor, std::optional<BitRate> rate) {
+  has_changed_ |= std::exchange(neighbors_[neighbor].rate, rate) != rate;
 }
 
-void RouteTable::select_routes(std::vector<PassRoute> own_passes,
-                               const std::function<std::optional<BitRate>(NodeId)>& get_crosslink_rate) {
-  std::map<NodeId, PassRoute> best_routes;
-  for (PassRoute& route : own_passes) best_routes[route.station] = std::move(route);
-  for (const auto& [neighbor, routes] : neighbor_routes_) {
-    const std::optional<BitRate> rate = get_crosslink_rate(neighbor);
-    for (PassRoute route : routes) {
-      for (BitRate* limit : {&route.path.downlink, &route.path.uplink})
-        *limit = std::min(*limit, rate.value_or(*limit));
-      if (rate) route.crosslink_rate = std::min(*rate, route.crosslink_rate.value_or(*rate));
-      PassRoute& best = best_routes.try_emplace(route.station, route).first->second;
-      if (is_preferable(route, best)) best = std::move(route);
+void RouteTable::remove_neighbor(NodeId neighbor) { has_changed_ |= neighbors_.erase(neighbor) > 0; }
+
+void RouteTable::set_own_passes(std::vector<PassRoute> passes) {
+  has_changed_ |= passes != own_passes_;
+  own_passes_ = std::move(passes);
+}
+
+bool RouteTable::update_routes() {
+  if (!std::exchange(has_changed_, false)) return false;
+  routes_.clear();
+  for (const auto& [id, neighbor] : neighbors_) {
+    for (PassRoute route : neighbor.routes) {
+      if (const std::optional<BitRate>& rate = neighbor.rate) {
+        route.path.downlink = std::min(route.path.downlink, *rate);
+        route.path.uplink = std::min(route.path.uplink, *rate);
+        route.crosslink_rate = std::min(*rate, route.crosslink_rate.value_or(*rate));
+      }
+      routes_.push_back(std::move(route));
     }
   }
-  routes_.clear();
-  for (auto& [station, route] : best_routes) routes_.push_back(std::move(route));
   std::ranges::stable_sort(routes_, {}, [](const PassRoute& route) { return route.hops.size(); });
-  routes_.resize(std::min(routes_.size(), kMaximumRouteCount));
+  return true;
 }
 
 std::vector<PassRoute> RouteTable::list_advertised_routes(NodeId neighbor) const {
-  std::vector<PassRoute> routes = routes_;
-  std::erase_if(routes, [&](const PassRoute& route) { return std::ranges::count(route.hops, neighbor) > 0; });
+  std::vector<PassRoute> routes = own_passes_;
+  for (const PassRoute& route : routes_) {
+    if (route.hops.size() == kMaximumHopCount || std::ranges::count(route.hops, neighbor) > 0) continue;
+    const auto shorter = std::ranges::find_if(routes, [&](const PassRoute& other) {
+      return other.station == route.station && other.path.pass_holder == route.path.pass_holder;
+    });
+    if (shorter == routes.end()) {
+      routes.push_back(route);
+    } else if (is_detour_faster(route, *shorter)) {
+      *shorter = route;
+    }
+  }
+  routes.resize(std::min(routes.size(), kMaximumRouteCount));
   return routes;
 }
 

@@ -1,59 +1,74 @@
-// This node's own circuits to the passes of other nodes, and the relayed contacts that it has over them.
+// This node's own circuits to the passes of other nodes, and the subflows that it has over them.
 #pragma once
 
+#include <list>
+
 #include "transport/link/relay/circuit_table.h"
-#include "transport/link/session/encrypted_shard.h"
+#include "transport/link/relay/multipath_shard.h"
 
 namespace obt {
 
 class SourceCircuits {
  public:
-  SourceCircuits(NeighborLinks& neighbors, EncryptedShard& stations)
-      : neighbors_(neighbors), stations_(stations) {}
+  SourceCircuits(CircuitTable& table, MultipathShard& stations) : table_(table), stations_(stations) {}
 
-  void handle_grant(NodeId neighbor, const CircuitGrant& grant);
-  void handle_end(NodeId neighbor, const CircuitEnd& end);
-  void remove_neighbor(NodeId neighbor);
-
-  PassGrants list_grants() const;
-  // Requests and ends circuits, and opens and closes their contacts. `routes` has the shortest first.
+  // Requests and ends circuits. `routes` has the shortest first.
   void update_circuits(std::span<const PassRoute> routes, const PassDemand& demand);
+  // Opens and closes subflows, and gives each its share. Returns the grants for the client.
+  PassGrants apply_shares();
+
+  bool has_contacts() const;
+  std::vector<RouteStatus> list_routes() const;
 
  private:
   struct Circuit {
     PassRoute route;
-    CircuitRequest request;          // As last sent, without send_time.
-    std::optional<PassGrant> grant;  // Set once the holder has answered.
-    bool has_ended = false;
-    MonotonicTime needed_time;  // When its contact was last needed.
-    std::optional<MonotonicTime> connection_time;
-    bool has_opened = false;  // Its contact.
+    CircuitId id;
+    std::uint64_t number = 0;
+    CircuitRates shares;
+    MonotonicTime needed_time;  // When its subflow was last needed.
+    std::optional<std::size_t> subflow_index;
+    MonotonicTime connection_time;
+    bool has_opened = false;  // Its subflow.
 
-    bool has_downlink() const { return request.downlink && grant && grant->has_downlink; }
+    bool has_share() const { return shares != CircuitRates(); }
   };
 
-  // A route that has failed is not used until then.
+  // A route that has failed is not used until end_time.
   struct Backoff {
+    NodeId station = kNoNode;
     std::vector<NodeId> hops;
     MonotonicTime end_time;
   };
 
-  Circuit* find_circuit(NodeId neighbor, const CircuitId& id, std::uint64_t number);
+  void probe_own_passes();
+  void remove_failed_circuits();
+  bool is_own_pass_expected(NodeId station) const;
   bool is_usable(const PassRoute& route) const;
-  bool check_circuit(Circuit& circuit);  // Returns false if it has failed.
-  NodeId select_control_station(std::span<const PassRoute> routes, const PassDemand& demand);
-  void send_request(Circuit& circuit, const PassDemand& demand);
-  void update_contact(Circuit& circuit, bool is_needed);
-  void close_contact(Circuit& circuit);
-  PeerLink& get_link(NodeId station) const { return *stations_.find_or_create_link(station); }
+  std::vector<PassRoute> select_routes(std::span<const PassRoute> routes) const;
+  bool needs_control_contact(const PassDemand& demand);
+  void add_circuit(const PassRoute& route);
+  void send_request(const Circuit& circuit, const PassDemand& demand);
+  std::list<Circuit>::iterator remove_circuit(std::list<Circuit>::iterator circuit);
 
-  NeighborLinks& neighbors_;
-  EncryptedShard& stations_;
-  const ShardEnvironment& environment_ = stations_.get_context().environment;
-  std::map<NodeId, Circuit> circuits_;  // By station, as is the next.
-  std::map<NodeId, Backoff> backoffs_;
+  const Circuit* select_control_circuit() const;
+  void update_subflow(Circuit& circuit, bool is_needed);
+  std::optional<std::size_t> find_free_subflow(NodeId station) const;
+  void disconnect_subflow(Circuit& circuit);
+  PeerLink& get_link(NodeId station, std::size_t subflow_index) const;
+  PeerLink* find_link(const Circuit& circuit) const;  // Null without a subflow.
+
+  CircuitTable& table_;
+  MultipathShard& stations_;
+  EncryptedShard& primary_links_ = stations_.get_subflow(kPrimarySubflow);
+  const ShardEnvironment& environment_ = primary_links_.get_context().environment;
+  std::list<Circuit> circuits_;  // The shortest first.
+  std::vector<Backoff> backoffs_;
+  std::map<NodeId, MonotonicTime> own_pass_times_;  // By station: when it last answered a probe.
   std::uint64_t circuit_count_ = 0;
+  bool needs_control_contact_ = false;
   MonotonicTime next_poll_time_;  // When a node without transfers next asks the ground for commands.
+  MonotonicTime next_probe_time_;
 };
 
 }  // namespace obt

@@ -2,22 +2,21 @@
 
 namespace obt {
 
-void UplinkTunnel::send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) {
-  const auto entry = get_pass_holders_().find(peer);
-  if (entry == get_pass_holders_().end()) return get_socket().send_datagrams(peer, batch, datagram_size);
-  const NodeId pass_holder = entry->second;
-  if (!batch_) batch_.emplace(get_socket());
-  Bytes header = encode_value(CircuitId{peer, self_});
-  header.insert(header.begin(), kRelayedUplinkFirstByte);
-  visit_datagrams(batch, datagram_size, [&](ByteView datagram) {
-    const MutableByteView buffer = batch_->get_next_datagram();
-    const std::size_t tag_offset = header.size() + datagram.size();
-    if (tag_offset + sizeof(MessageTag) > buffer.size()) return;
-    const auto end = std::ranges::copy(datagram, std::ranges::copy(header, buffer.begin()).out).out;
-    std::ranges::copy(compute_message_tag(keys_, pass_holder, buffer.first(tag_offset)), end);
-    batch_->commit_datagram(pass_holder, tag_offset + sizeof(MessageTag));
-  });
-  batch_->flush_datagrams();
+RelaySender create_uplink_tunnel(const ShardEnvironment& environment) {
+  return [&keys = environment.keys, output = std::make_shared<DatagramBatch>(environment.socket)](
+             const RelayHop& hop, ByteView batch, std::size_t datagram_size) {
+    Bytes header = encode_value(hop.circuit);
+    header.insert(header.begin(), kRelayedUplinkFirstByte);
+    visit_datagrams(batch, datagram_size, [&](ByteView datagram) {
+      const MutableByteView buffer = output->get_next_datagram();
+      const std::size_t tag_offset = header.size() + datagram.size();
+      if (tag_offset + sizeof(MessageTag) > buffer.size()) return;
+      const auto end = std::ranges::copy(datagram, std::ranges::copy(header, buffer.begin()).out).out;
+      std::ranges::copy(compute_message_tag(keys, hop.next_hop, buffer.first(tag_offset)), end);
+      output->commit_datagram(hop.next_hop, tag_offset + sizeof(MessageTag));
+    });
+    output->flush_datagrams();
+  };
 }
 
 RelayedDatagram parse_relayed_segment(ByteView segment) {

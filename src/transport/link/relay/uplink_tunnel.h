@@ -4,31 +4,11 @@
 // authenticates this hop instead of their session. The source rejects replays.
 #pragma once
 
-#include "transport/link/link_shard.h"
-#include "transport/link/relay/socket_decorator.h"
-#include "transport/link/session/datagram_batch.h"
+#include "transport/link/relay/multipath_shard.h"
 
 namespace obt {
 
-class UplinkTunnel final : public SocketDecorator {
- public:
-  using HolderLookup =
-      std::function<const std::map<NodeId, NodeId>&()>;  // Returns the pass holders by source.
-
-  UplinkTunnel(const ShardEnvironment& environment, HolderLookup get_pass_holders)
-      : SocketDecorator(environment.socket),
-        self_(environment.self),
-        keys_(environment.keys),
-        get_pass_holders_(std::move(get_pass_holders)) {}
-
-  void send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) override;
-
- private:
-  NodeId self_;
-  const KeyRing& keys_;
-  HolderLookup get_pass_holders_;
-  std::optional<DatagramBatch> batch_;
-};
+RelaySender create_uplink_tunnel(const ShardEnvironment& environment);
 
 struct RelayedDatagram {
   CircuitId circuit;

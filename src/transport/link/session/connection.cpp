@@ -208,10 +208,9 @@ void Connection::handle_frames(MonotonicTime now, const LinkFrames& frames) {
 void Connection::handle_report(MonotonicTime now, const PathReport& report) {
   const std::optional<PathSample> sample = monitor_.handle_report(now, report);
   if (!sample) return;
-  if (const auto previous =
-          std::exchange(reported_packets_, {{sample->sent_count, sample->received_count}})) {
-    status_.outbound_packets.sent += sample->sent_count - previous->sent;
-    status_.outbound_packets.received += sample->received_count - previous->received;
+  if (const std::optional<PathSample> previous = std::exchange(latest_sample_, sample)) {
+    status_.outbound_packets.sent += sample->sent_count - previous->sent_count;
+    status_.outbound_packets.received += sample->received_count - previous->received_count;
   }
   mtu_.handle_report(report);
   if (options_.kind == LinkKind::kSpace) packet_size_.add_sample(now, *sample);

@@ -49,9 +49,10 @@ class Connection {
   void set_muted(bool is_muted) { is_muted_ = is_muted; }
   void set_send_window(std::uint64_t size_bytes) { path_.send_window_bytes = size_bytes; }
   void set_receive_window(std::uint64_t size_bytes) { path_.receive_window_bytes = size_bytes; }
-  void set_rate_limit(std::optional<BitRate> limit) { rate_controller_.set_rate_limit(limit); }
+  void set_share(MonotonicTime now, std::optional<BitRate> share) { rate_controller_.set_share(now, share); }
   void restore_expected_rate(MonotonicTime now) { rate_controller_.restore_expected_rate(now); }
-  bool has_queue() const { return rate_controller_.has_queue(); }
+  const std::optional<PathSample>& get_latest_sample() const { return latest_sample_; }
+  void request_measurement(MonotonicTime now) { schedule_.schedule_measurement(now); }
   void add_control_message(ByteView message, MonotonicTime deadline);
   // Returns whether send_packets() must be called before the time that it returned.
   bool notify_bundle_ready();
@@ -110,8 +111,8 @@ class Connection {
   LinkStatus& status_;
 
   ReplayWindow received_packets_;
-  std::optional<PacketCounts> reported_packets_;  // As of the peer's latest report.
-  MonotonicTime highest_arrival_time_;            // Both are of the packet with the highest number.
+  std::optional<PathSample> latest_sample_;
+  MonotonicTime highest_arrival_time_;  // Both are of the packet with the highest number.
   MonotonicTime highest_read_time_;
   LargestDatagramFilter largest_datagram_;
   MonotonicTime receive_period_start_;

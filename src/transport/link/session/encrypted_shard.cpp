@@ -16,16 +16,14 @@ bool has_role(const ShardEnvironment& environment, NodeId node, Role role) {
 }  // namespace
 
 EncryptedShard::EncryptedShard(const ShardEnvironment& environment, ShardClient& client,
-                               ForeignHandler handle_foreign_datagram)
-    : handle_foreign_datagram_(std::move(handle_foreign_datagram)),
-      uplink_tunnel_(
-          environment, [this]() -> const auto& { return context_.next_hops; }),
-      context_{environment, client, environment.loop.get_wall_time(),
-               DatagramBatch(has_role(environment, environment.self, Role::kStation) ? uplink_tunnel_
-                                                                                     : environment.socket)},
+                               EncryptedShardOptions options)
+    : options_(std::move(options)),
+      context_{environment, client, environment.loop.get_wall_time(), DatagramBatch(environment.socket)},
       environment_(context_.environment),
       key_generation_(environment.keys.get_generation()),
       window_timer_(environment.loop, [this] { scan_windows(); }) {
+  context_.subflow_index = options_.subflow_index;
+  if (options_.subflow_index > 0) return;  // Its links have no windows.
   window_timer_.arm_after(0s);
   if (has_role(environment, environment.self, Role::kOrbital)) {
     search_.emplace(context_, has_crosslinks() ? Role::kOrbital : Role::kStation,
@@ -94,8 +92,13 @@ std::vector<LinkStatus> EncryptedShard::list_statuses() const {
   return statuses;
 }
 
+PeerLink* EncryptedShard::find_link(NodeId peer) {
+  const auto link = links_.find(peer);
+  return link != links_.end() ? &link->second : nullptr;
+}
+
 PeerLink* EncryptedShard::find_or_create_link(NodeId peer) {
-  if (const auto link = links_.find(peer); link != links_.end()) return &link->second;
+  if (PeerLink* link = find_link(peer)) return link;
   if (peer == environment_.self || !environment_.owns_link(peer) ||
       environment_.cluster.find_node(peer) == nullptr)
     return nullptr;
@@ -114,11 +117,11 @@ PeerLink* EncryptedShard::handle_datagram(MonotonicTime now, SourceAddress sourc
       return handle_packet(now, source, *header, datagram);
     const bool is_beacon = datagram[0] == (has_crosslinks() ? kCrosslinkBeaconFirstByte : kBeaconFirstByte);
     if (!is_beacon && has_crosslinks()) {
-      handle_foreign_datagram_(source, datagram);
+      pass_on_datagram(source, datagram);
       return nullptr;
     }
     try {
-      if (is_beacon) return handle_beacon(datagram);
+      if (is_beacon) return handle_beacon(source, datagram);
       identify_foreign_datagram(datagram);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kMalformedData) throw;
@@ -141,21 +144,26 @@ PeerLink* EncryptedShard::handle_packet(MonotonicTime now, SourceAddress source,
     if (&candidate != &candidates.front()) std::swap(candidate, candidates.front());
     return candidates.front().link;
   }
-  if (has_crosslinks()) {
-    handle_foreign_datagram_(source, datagram);
-  } else {
-    ++context_.rejected_packets.unauthenticated;
-  }
+  pass_on_datagram(source, datagram);
   return nullptr;
 }
 
-PeerLink* EncryptedShard::handle_beacon(ByteView datagram) {
+void EncryptedShard::pass_on_datagram(SourceAddress source, ByteView datagram) {
+  if (options_.handle_foreign_datagram) return options_.handle_foreign_datagram(source, datagram);
+  ++context_.rejected_packets.unauthenticated;
+}
+
+PeerLink* EncryptedShard::handle_beacon(SourceAddress source, ByteView datagram) {
   Decoder decoder(datagram.subspan(1));
   const auto header = decoder.read_value<BeaconHeader>();
   const ByteView message = decoder.get_remaining();
   const ByteView associated_data = datagram.first(datagram.size() - message.size());
   if (header.receiver != environment_.self) {
     ++context_.rejected_packets.unauthenticated;
+    return nullptr;
+  }
+  if (header.session.number >> kSubflowIndexShift != options_.subflow_index) {
+    pass_on_datagram(source, datagram);
     return nullptr;
   }
   for (const PairKey& key : environment_.keys.get_pair_keys(header.session.sender)) {

@@ -3,20 +3,22 @@
 
 #include <unordered_map>
 
-#include "transport/link/relay/uplink_tunnel.h"
 #include "transport/link/session/contact_search.h"
 #include "transport/link/session/peer_link.h"
 
 namespace obt {
 
+// Several shards of one thread can share a socket. Each passes on the datagrams that are not its own.
+struct EncryptedShardOptions {
+  bool has_crosslinks = false;  // It then has no other links.
+  std::size_t subflow_index = 0;
+  std::function<void(SourceAddress source, ByteView datagram)> handle_foreign_datagram;
+};
+
 class EncryptedShard final : public LinkShard {
  public:
-  using ForeignHandler = std::function<void(SourceAddress source, ByteView datagram)>;
-
-  // With handle_foreign_datagram, the shard has the crosslinks of an orbital node and no other links. It
-  // passes every other datagram to that handler.
   EncryptedShard(const ShardEnvironment& environment, ShardClient& client,
-                 ForeignHandler handle_foreign_datagram = nullptr);
+                 EncryptedShardOptions options = {});
 
   void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) override;
   void set_windows(SharedWindows windows) override;
@@ -31,23 +33,24 @@ class EncryptedShard final : public LinkShard {
 
   // Returns null for this node, for one that is not in the cluster, and for another shard's peer.
   PeerLink* find_or_create_link(NodeId peer);
+  PeerLink* find_link(NodeId peer);
   const std::unordered_map<NodeId, PeerLink>& get_links() const { return links_; }
   LinkContext& get_context() { return context_; }
 
  private:
-  bool has_crosslinks() const { return handle_foreign_datagram_ != nullptr; }
+  bool has_crosslinks() const { return options_.has_crosslinks; }
   PeerLink* handle_datagram(MonotonicTime now, SourceAddress source, ByteView datagram);
   PeerLink* handle_packet(MonotonicTime now, SourceAddress source, const ShortHeader& header,
                           ByteView datagram);
-  PeerLink* handle_beacon(ByteView datagram);
+  PeerLink* handle_beacon(SourceAddress source, ByteView datagram);
+  void pass_on_datagram(SourceAddress source, ByteView datagram);
   void identify_foreign_datagram(ByteView datagram);
   void record_mismatch(NodeId peer, const PeerMismatch& mismatch);
   void check_key_generation();
   void poll_links_near_window(WallTime time);
   void scan_windows();
 
-  ForeignHandler handle_foreign_datagram_;
-  UplinkTunnel uplink_tunnel_;  // Used only by a station.
+  EncryptedShardOptions options_;
   LinkContext context_;
   const ShardEnvironment& environment_;
   std::unordered_map<NodeId, PeerLink> links_;

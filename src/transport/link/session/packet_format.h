@@ -25,6 +25,9 @@ inline constexpr std::size_t kStandardMtu = 1500;
 inline constexpr std::size_t kJumboMtu = 9000;
 inline constexpr std::size_t kMaximumDatagramBytes = kJumboMtu - kIpv4UdpHeaderBytes;
 
+// The bits of a session's number from here on are the index of its subflow (relay/multipath_shard.h).
+inline constexpr int kSubflowIndexShift = 40;
+
 // One direction of one contact. Each session has its own key and its own packet numbers.
 struct SessionId {
   NodeId sender = kNoNode;
@@ -63,9 +66,10 @@ struct CircuitId {
   static constexpr bool kHasFixedLayout = true;
   NodeId source = kNoNode;
   NodeId station = kNoNode;
+  std::uint8_t index = 0;  // Among the circuits of this pair.
 
   auto operator<=>(const CircuitId&) const = default;
-  OBT_FIELDS(source, station)
+  OBT_FIELDS(source, station, index)
 };
 
 // The most that a hop adds to a relayed datagram: a CircuitId, and a packet's overhead or a first byte and a
@@ -78,9 +82,10 @@ struct RelayPath {
   BitRate downlink;
   BitRate uplink;
   WallTime planned_end;  // Of the pass. In the past if it is unknown.
+  std::uint8_t circuit_index = 0;
 
   bool operator==(const RelayPath&) const = default;
-  OBT_FIELDS(pass_holder, downlink, uplink, planned_end)
+  OBT_FIELDS(pass_holder, downlink, uplink, planned_end, circuit_index)
 };
 
 // In the tagged encoding. A later release announces a capability by a new field, and uses it only with a peer
@@ -96,9 +101,10 @@ struct Beacon {
   bool accepts_relayed_contacts = false;     // Stations only.
   std::optional<RelayPath> relay_path;       // Of a relayed contact.
   std::uint16_t extra_window_mebibytes = 0;  // The sender's receive window beyond kDefaultWindowBytes.
+  std::optional<BitRate> uplink_share;  // What a shared pass leaves for the station's packets to the sender.
 
   OBT_FIELDS(send_time, echo, is_bound, is_blind, receiving_milliseconds, payload, protocol,
-             accepts_relayed_contacts, relay_path, extra_window_mebibytes)
+             accepts_relayed_contacts, relay_path, extra_window_mebibytes, uplink_share)
 };
 
 // The top two bits of a short header. All kinds but kBlindSegment authenticate the receiver's session token.

@@ -17,6 +17,9 @@ constexpr Duration kCrosslinkBeaconInterval = 100ms;  // Its window can be as lo
 constexpr int kMaximumBeaconPercent = 50;
 constexpr Duration kUnheardTimeout = 2s;
 constexpr BitRate kProbeRate{8'000};  // Of the beacons in a direction that is planned at rate 0.
+// Beacons repeat the uplink's share at doubling intervals.
+constexpr Duration kMinimumShareRepetitionInterval = 20ms;
+constexpr Duration kMaximumShareRepetitionInterval = 1s;
 
 bool is_direction_unplanned(const std::optional<PlannedWindow>& window, WallTime wall_time) {
   return window && window->send_rate == BitRate{} &&
@@ -32,9 +35,11 @@ Duration estimate_blind_reception(const Beacon& beacon, WallTime wall_time) {
 }
 
 // A source's window is always current, because the pass holder hears the station. So it starts blind.
-PathExpectation build_relayed_expectation(const RelayPath& path, bool is_source, WallTime wall_time) {
-  const BitRate downlink = std::max(path.downlink, kProbeRate);
-  const BitRate uplink = std::max(path.uplink, kProbeRate);
+PathExpectation build_relayed_expectation(const RelayPath& path, std::optional<BitRate> send_share,
+                                          bool is_source, WallTime wall_time) {
+  const BitRate downlink =
+      std::max(is_source ? send_share.value_or(path.downlink) : path.downlink, kProbeRate);
+  const BitRate uplink = std::max(is_source ? path.uplink : send_share.value_or(path.uplink), kProbeRate);
   if (!is_source) return {uplink, downlink};
   const WallTime end =
       path.planned_end > wall_time ? std::min(path.planned_end, wall_time + 24h) : wall_time + 24h;
@@ -96,30 +101,52 @@ void PeerLink::send_control_message(ByteView message, Duration maximum_delay) {
 
 void PeerLink::set_relay_path(NodeId next_hop, const RelayPath& path) {
   if (relay_path_ == path && get_next_hop() == next_hop) return;
-  if (get_next_hop() != next_hop || status_.pass_holder != path.pass_holder) {
-    clear_relay_path();
-    if (connection_) close_contact(loop_.get_time());
+  if (!relay_path_ || get_next_hop() != next_hop || relay_path_->circuit_index != path.circuit_index) {
+    disconnect();
     outbound_.reset();
   }
   store_relay_path(next_hop, path);
   schedule_poll();
 }
 
-void PeerLink::clear_relay_path() {
-  if (!relay_path_) return;
+void PeerLink::disconnect() {
   if (is_open()) {
     if (connection_->is_peer_overdue()) report_lost_bundles();
     connection_->send_close_frame(loop_.get_time());
+    context_.batch.flush_datagrams();
   }
   if (connection_) close_contact(loop_.get_time());
   store_relay_path(kNoNode, std::nullopt);
   schedule_poll();
 }
 
-void PeerLink::set_pass_grant(const PassGrant& grant) {
-  if (connection_ && grant.has_downlink && !pass_grant_.has_downlink)
-    connection_->restore_expected_rate(loop_.get_time());
-  pass_grant_ = grant;
+void PeerLink::set_shares(std::optional<BitRate> downlink, std::optional<BitRate> uplink) {
+  set_send_share(downlink);
+  if (std::exchange(uplink_share_, uplink) == uplink) return;
+  uplink_share_time_ = loop_.get_time();
+  schedule_poll();
+}
+
+void PeerLink::set_send_share(std::optional<BitRate> share) {
+  const std::optional<BitRate> previous_share = std::exchange(send_share_, share);
+  if (share == previous_share) return;
+  if (has_send_share()) nonzero_send_share_ = share;
+  schedule_poll();
+  if (!connection_) return;
+  connection_->set_share(loop_.get_time(), send_share_);
+  connection_->set_expectation(loop_.get_time(), build_expectation());
+  if (previous_share == BitRate{} || !share) connection_->restore_expected_rate(loop_.get_time());
+  if (context_.handle_capacity_change) context_.handle_capacity_change(status_.peer);
+}
+
+const PathSample* PeerLink::find_latest_sample() const {
+  return connection_ && connection_->get_latest_sample() ? &*connection_->get_latest_sample() : nullptr;
+}
+
+void PeerLink::request_measurement() {
+  if (!is_open()) return;
+  connection_->request_measurement(loop_.get_time());
+  schedule_poll();
 }
 
 void PeerLink::store_relay_path(NodeId next_hop, const std::optional<RelayPath>& path) {
@@ -128,9 +155,12 @@ void PeerLink::store_relay_path(NodeId next_hop, const std::optional<RelayPath>&
   relay_path_ = path;
   status_.pass_holder = path ? path->pass_holder : kNoNode;
   if (path) {
-    context_.next_hops[status_.peer] = next_hop;
+    const NodeId self = context_.environment.self;
+    context_.relay_hops[status_.peer] = {
+        next_hop,
+        {is_orbital_ ? self : status_.peer, is_orbital_ ? status_.peer : self, path->circuit_index}};
   } else {
-    context_.next_hops.erase(status_.peer);
+    context_.relay_hops.erase(status_.peer);
   }
 }
 
@@ -253,6 +283,8 @@ void PeerLink::handle_beacon(const BeaconHeader& header, const SessionCipher& ci
   accepts_relayed_contacts_ = beacon.accepts_relayed_contacts;
   connection_->set_send_window(
       std::min(kDefaultWindowBytes + beacon.extra_window_mebibytes * kMebibyte, kMaximumWindowBytes));
+  if (!is_orbital_ && header.packet_number + 1 == connection_->get_expected_packet_number())
+    set_send_share(beacon.uplink_share);
   if (!is_open()) open_contact(now, estimate_blind_reception(beacon, loop_.get_wall_time()));
   if (!beacon.payload.empty() && beacon.payload != inbound_->beacon_payload) {
     inbound_->beacon_payload = beacon.payload;
@@ -309,7 +341,8 @@ void PeerLink::handle_batch_end() {
 }
 
 PathExpectation PeerLink::build_expectation() const {
-  if (relay_path_) return build_relayed_expectation(*relay_path_, is_orbital_, loop_.get_wall_time());
+  if (relay_path_)
+    return build_relayed_expectation(*relay_path_, nonzero_send_share_, is_orbital_, loop_.get_wall_time());
   if (kind_ == LinkKind::kSpace) {
     const WallTime time = loop_.get_wall_time();
     const Duration offset = is_open() ? 0s : context_.station_clock.get_offset(loop_.get_time(), time);
@@ -355,7 +388,7 @@ void PeerLink::close_contact(MonotonicTime now) {
   if (status_.state == ContactState::kBlind && is_window_shifted_)
     connection_->get_bundle_tracker().report_blind_loss(MonotonicTime::max());
   if (is_open()) {
-    if (!relay_path_) search_start_time_ = now;
+    if (!relay_path_ && context_.subflow_index == 0) search_start_time_ = now;
     beacon_payload_.clear();
   }
   if (is_open() && kind_ == LinkKind::kSpace && !relay_path_) {
@@ -366,6 +399,8 @@ void PeerLink::close_contact(MonotonicTime now) {
   connection_.reset();
   outbound_.reset();
   heard_token_.reset();
+  send_share_ = nonzero_send_share_ = uplink_share_ = std::nullopt;
+  uplink_share_time_.reset();
   status_.send_rate = status_.receive_rate = {};
   set_state(ContactState::kClosed);
   if (!is_orbital_) store_relay_path(kNoNode, std::nullopt);
@@ -381,7 +416,7 @@ void PeerLink::set_state(ContactState state) {
 
 SilenceTolerance PeerLink::get_silence_tolerance(MonotonicTime now,
                                                  const std::optional<PlannedWindow>& window) const {
-  if (!is_orbital_ || context_.contact_count == 1) return SilenceTolerance::kFull;
+  if (!is_orbital_ || (context_.contact_count == 1 && !relay_path_)) return SilenceTolerance::kFull;
   const WallTime heard_time = loop_.get_wall_time() - (now - *status_.last_heard_time);
   const bool has_ended_as_planned = window && loop_.get_wall_time() > window->end &&
                                     std::chrono::abs(heard_time - window->end) < status_.round_trip_time;
@@ -427,7 +462,7 @@ void PeerLink::poll_link() {
   MonotonicTime poll_time = send_due_beacon(now, window);
   if (status_.state != ContactState::kClosed) {
     connection_->set_receive_window(context_.receive_window_bytes);
-    connection_->set_rate_limit(pass_grant_.downlink_limit);
+    connection_->set_share(now, send_share_);
     connection_->set_expectation(now, expectation);
     connection_->set_muted(should_mute(now, window));
     poll_time = std::min(poll_time, connection_->send_packets(now));
@@ -441,8 +476,10 @@ void PeerLink::poll_link() {
   }
   context_.batch.flush_datagrams();
   context_.client.handle_status_change(status_.peer);
-  if (std::exchange(was_heard_, is_heard()) != is_heard() && context_.handle_link_change)
-    context_.handle_link_change();
+  if (std::exchange(was_heard_, is_heard()) != is_heard()) {
+    if (context_.handle_link_change) context_.handle_link_change();
+    if (context_.handle_capacity_change) context_.handle_capacity_change(status_.peer);
+  }
   if (poll_time != MonotonicTime::max()) timer_.arm_at(poll_time);
 }
 
@@ -479,8 +516,13 @@ std::optional<Duration> PeerLink::get_preferred_beacon_interval(
     return compute_interval(1);
   }
   if (is_open()) {
-    if (inbound_->is_bound && !connection_->is_peer_overdue()) return std::nullopt;
-    return std::max<Duration>(20ms, compute_interval(10));
+    if (!inbound_->is_bound || connection_->is_peer_overdue())
+      return std::max<Duration>(20ms, compute_interval(10));
+    if (!uplink_share_time_ || !last_beacon_time_) return std::nullopt;
+    const Duration share_age = *last_beacon_time_ - *uplink_share_time_;
+    return share_age < 0s
+               ? 0s
+               : std::clamp(share_age, kMinimumShareRepetitionInterval, kMaximumShareRepetitionInterval);
   }
   const Duration distance = window ? window->get_distance(loop_.get_wall_time()) : Duration::max();
   if (distance <= kBeaconMargin && is_crosslink_) return kCrosslinkBeaconInterval;
@@ -531,13 +573,14 @@ void PeerLink::send_beacon(MonotonicTime now) {
        .receiving_milliseconds =
            static_cast<std::uint32_t>(inbound_ ? (now - inbound_->start_time) / 1ms : 0),
        .payload =
-           is_open() && inbound_->is_bound && connection_->is_peer_overdue() ? Bytes() : beacon_payload_,
+           is_heard() && (connection_->is_peer_overdue() || uplink_share_time_) ? Bytes() : beacon_payload_,
        .protocol = get_protocol(),
        .accepts_relayed_contacts =
            !is_orbital_ && kind_ == LinkKind::kSpace && context_.environment.cluster.has_crosslinks(),
        .relay_path = relay_path_,
        .extra_window_mebibytes =
-           static_cast<std::uint16_t>((context_.receive_window_bytes - kDefaultWindowBytes) / kMebibyte)});
+           static_cast<std::uint16_t>((context_.receive_window_bytes - kDefaultWindowBytes) / kMebibyte),
+       .uplink_share = uplink_share_});
   const std::size_t packet_bytes = datagram_bytes + get_header_bytes();
   status_.sent_bytes += packet_bytes;
   status_.sent_feedback_bytes += packet_bytes;

@@ -22,6 +22,12 @@ struct LinkCandidate {
   SourceAddress source = 0;  // Of its last authenticated packet.
 };
 
+// Where the datagrams of a relayed contact go first.
+struct RelayHop {
+  NodeId next_hop = kNoNode;
+  CircuitId circuit;
+};
+
 // What the peer links of one link thread share.
 struct LinkContext {
   ShardEnvironment environment;
@@ -41,9 +47,11 @@ struct LinkContext {
   std::size_t space_mtu = kStandardMtu;
   double space_loss_fraction = 0.05;
   StationClock station_clock;
-  std::map<NodeId, NodeId> next_hops;  // By the peer of each relayed contact.
-  // Both are set on an orbital node that relays. The first follows a change of state or of is_heard().
+  std::size_t subflow_index = 0;
+  std::map<NodeId, RelayHop> relay_hops;  // By the peer of each relayed contact.
+  // These are set in a fleet with crosslinks. The first follows a change of state or of is_heard().
   std::function<void()> handle_link_change;
+  std::function<void(NodeId peer)> handle_capacity_change;
   std::function<void(NodeId neighbor, ByteView segment)> handle_relayed_segment;
 };
 
@@ -72,11 +80,14 @@ class PeerLink {
   bool is_heard() const { return is_open() && inbound_->is_bound; }  // By the peer.
   PathExpectation build_expectation() const;
 
-  // For the link of a source to a station. A change of next_hop or of the pass holder closes the contact.
+  // For the link of a source to a station. A change of the circuit closes the contact.
   void set_relay_path(NodeId next_hop, const RelayPath& path);
-  void clear_relay_path();
-  void set_pass_grant(const PassGrant& grant);
-  bool has_queue() const { return connection_ && connection_->has_queue(); }  // Toward the peer.
+  void disconnect();  // Closes the contact, and clears its relay path.
+  // The rates that other contacts leave to this one; nullopt is no limit. The station learns the second.
+  void set_shares(std::optional<BitRate> downlink, std::optional<BitRate> uplink);
+  bool has_send_share() const { return send_share_ != BitRate{}; }
+  const PathSample* find_latest_sample() const;
+  void request_measurement();  // Makes the peer report at once.
   bool can_carry_relayed_contacts() const { return is_heard() && !relay_path_ && accepts_relayed_contacts_; }
   bool has_outstanding_bundles() const {
     return connection_ && connection_->get_bundle_tracker().has_outstanding_bundles();
@@ -93,11 +104,14 @@ class PeerLink {
   };
 
   bool is_open() const { return status_.state == ContactState::kOpen; }
-  NodeId get_next_hop() const { return relay_path_ ? context_.next_hops.at(status_.peer) : status_.peer; }
+  NodeId get_next_hop() const {
+    return relay_path_ ? context_.relay_hops.at(status_.peer).next_hop : status_.peer;
+  }
   bool may_transmit() const { return context_.client.may_transmit(get_next_hop()); }
   std::size_t get_header_bytes() const;
   void store_relay_path(NodeId next_hop, const std::optional<RelayPath>& path);
   void adopt_relay_path(const Beacon& beacon);
+  void set_send_share(std::optional<BitRate> share);
   void report_lost_bundles();
   LinkProtocol get_protocol() const;
   bool create_outbound_session();  // False if the key ring has no key for the peer.
@@ -130,16 +144,19 @@ class PeerLink {
   LinkKind kind_;
   bool is_orbital_;  // This node.
   bool is_crosslink_;
-  bool may_send_blind_ = is_orbital_ && !is_crosslink_;
+  bool may_send_blind_ = is_orbital_ && !is_crosslink_ && context_.subflow_index == 0;
   std::optional<RelayPath> relay_path_;
-  PassGrant pass_grant_;
-  bool accepts_relayed_contacts_ = false;  // The peer does.
-  bool was_heard_ = false;                 // At the last poll.
+  std::optional<BitRate> send_share_;
+  std::optional<BitRate> nonzero_send_share_;       // The latest.
+  std::optional<BitRate> uplink_share_;             // Of an orbital node, as is the next.
+  std::optional<MonotonicTime> uplink_share_time_;  // When it last changed in this contact.
+  bool accepts_relayed_contacts_ = false;           // The peer does.
+  bool was_heard_ = false;                          // At the last poll.
   LinkStatus status_;
   MismatchMonitor mismatch_monitor_{context_.environment, status_};
   Timer timer_;
 
-  std::uint64_t session_count_ = 0;
+  std::uint64_t session_count_ = std::uint64_t{context_.subflow_index} << kSubflowIndexShift;
   std::optional<OutboundSession> outbound_;
   std::optional<InboundSession> inbound_;   // In kClosed, a blind session that is not known to be fresh.
   std::unique_ptr<Connection> connection_;  // Exists unless the state is kClosed and inbound_ is empty.

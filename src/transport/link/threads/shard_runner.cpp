@@ -1,5 +1,6 @@
 #include "transport/link/threads/shard_runner.h"
 
+#include "transport/link/relay_report.h"
 #include "transport/link/session/packet_format.h"
 
 namespace obt {
@@ -156,6 +157,10 @@ void ShardRunner::handle_beacon_payload(NodeId peer, ByteView payload) {
 
 void ShardRunner::handle_pass_grants(const PassGrants& grants) {
   events_.add_callback([this, grants] { engine_.client.handle_pass_grants(grants); });
+}
+
+void ShardRunner::handle_relay_report(const RelayReport& report) {
+  events_.add_callback([this, report] { engine_.client.handle_relay_report(report); });
 }
 
 // Returns the answer to the previous call.

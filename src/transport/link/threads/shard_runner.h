@@ -50,6 +50,7 @@ class ShardRunner final : private ShardClient {
   void handle_control_message(NodeId peer, ByteView message) override;
   void handle_beacon_payload(NodeId peer, ByteView payload) override;
   void handle_pass_grants(const PassGrants& grants) override;
+  void handle_relay_report(const RelayReport& report) override;
   bool has_transfers() const override;
   bool is_overloaded() const override;
   void handle_status_change(NodeId peer) override;
