@@ -39,28 +39,53 @@ struct ReplyList : std::enable_shared_from_this<ReplyList> {
     };
   }
 
-  // These two return has_failed. The first appends the operation's reply, unless the batch has failed
-  // already.
-  bool run_operation(NodeRuntime& node,
-                     const std::function<void(Engine&, const std::function<void(Reply)>&)>& operation) {
+  using Operation = std::function<void(Engine&, const std::function<void(Reply)>&)>;
+
+  // Appends the operation's reply, unless the batch has failed already.
+  void apply_operation(Engine& engine, const Operation& operation) {
+    if (*has_failed) return;
+    const auto callback = append_slot();
+    try {
+      operation(engine, callback);
+    } catch (const Error& error) {
+      callback(error);
+    }
+  }
+
+  // Each call of the engine starts with this, so that a commit takes no call of its own.
+  void commit_written_push(Engine& engine) {
+    const std::shared_ptr<PushWriter> writer = std::exchange(written_push, nullptr);
+    if (!writer) return;
+    apply_operation(engine, [&](Engine&, const auto& callback) { engine.commit_push(writer, callback); });
+    if (*has_failed) engine.cancel_push(writer);
+  }
+
+  // Returns nullopt if the batch has failed.
+  std::optional<PushStart> begin_push(NodeRuntime& node, const Submission& submission) {
+    node.get_catalog().load_idempotency_key(submission.idempotency_key);
+    return node.call_engine<std::optional<PushStart>>([&](Engine& engine, const auto& callback) {
+      commit_written_push(engine);
+      *has_failed ? callback(std::nullopt) : engine.begin_push(submission, callback);
+    });
+  }
+
+  // These two return has_failed.
+  bool run_operation(NodeRuntime& node, const Operation& operation) {
     return node.call_engine<bool>([&](Engine& engine, const auto& return_result) {
-      if (*has_failed) return return_result(true);
-      const auto callback = append_slot();
-      try {
-        operation(engine, callback);
-      } catch (const Error& error) {
-        callback(error);
-      }
+      commit_written_push(engine);
+      apply_operation(engine, operation);
       return_result(*has_failed);
     });
   }
   bool wait_until_complete(NodeRuntime& node) {
-    return node.call_engine<bool>([this](Engine&, const auto& callback) {
+    return node.call_engine<bool>([this](Engine& engine, const auto& callback) {
+      commit_written_push(engine);
       if (pending_count == 0) return callback(*has_failed);
       completion_callback = callback;
     });
   }
 
+  std::shared_ptr<PushWriter> written_push;  // The request's thread sets it between two calls of the engine.
   std::vector<Reply> replies;
   std::shared_ptr<bool> has_failed = std::make_shared<bool>();
   std::size_t pending_count = 0;
@@ -136,17 +161,16 @@ bool submit_item(const ApiCall& call, const BatchItem& item, ReplyList& replies)
       engine.submit_pull(item.destination, item.submission, callback, callback);
     }) || may_miss_deadline;
   }
-  const PushStart start = begin_push(call, item.submission);
-  if (const auto* status = std::get_if<TransferStatus>(&start)) {
+  const std::optional<PushStart> start = replies.begin_push(call.node, item.submission);
+  if (!start) return true;
+  if (const auto* status = std::get_if<TransferStatus>(&*start)) {
     check_reply(item, *status);
     return replies.run_operation(call.node, [&](Engine&, const auto& callback) { callback(*status); });
   }
-  const auto& writer = std::get<std::shared_ptr<PushWriter>>(start);
+  const auto& writer = std::get<std::shared_ptr<PushWriter>>(*start);
   cancel_push_on_error(call, writer, [&] { writer->write_file(create_memory_source(*item.content)); });
-  const bool has_failed = replies.run_operation(
-      call.node, [&](Engine& engine, const auto& callback) { engine.commit_push(writer, callback); });
-  if (has_failed) call.node.run_on_engine([&](Engine& engine) { engine.cancel_push(writer); });
-  return has_failed || may_miss_deadline || !writer->get_storage_error().empty();
+  replies.written_push = writer;
+  return may_miss_deadline || !writer->get_storage_error().empty();
 }
 
 // An item that is not accepted ends the batch. Otherwise a retry could accept it after its successors.

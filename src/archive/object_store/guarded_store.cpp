@@ -206,8 +206,19 @@ RangeReader GuardedStore::open_range_reader(const ObjectDescriptor& descriptor) 
 }
 
 bool GuardedStore::expose_object(const StagedObject& object, StagingOrigin origin) {
+  DeferredSyncs syncs;
+  const bool is_exposed = expose_in_batch(object, origin, syncs);
+  run_syncs(syncs);
+  return is_exposed;
+}
+
+void GuardedStore::run_syncs(const DeferredSyncs& syncs) {
+  if (!syncs.directories.empty()) run_operation([&] { store_->run_syncs(syncs); }, StoreAccess::kWrite);
+}
+
+bool GuardedStore::expose_in_batch(const StagedObject& object, StagingOrigin origin, DeferredSyncs& syncs) {
   bool is_exposed = false;
-  const BlockingJob expose = [&] { is_exposed = store_->expose_object(object, origin); };
+  const BlockingJob expose = [&] { is_exposed = store_->expose_in_batch(object, origin, syncs); };
   // The batch of a published file cannot end before its directory entry exists.
   run_operation([&] { is_published_key(object.descriptor.key) ? run_reserved_write(expose) : expose(); },
                 StoreAccess::kWrite);

@@ -44,6 +44,8 @@ class GuardedStore : public ObjectStore {
                           const StagedObject& source, std::uint64_t size_bytes) override;
   RangeReader open_range_reader(const ObjectDescriptor& descriptor) override;
   bool expose_object(const StagedObject& object, StagingOrigin origin) override;
+  bool expose_in_batch(const StagedObject& object, StagingOrigin origin, DeferredSyncs& syncs) override;
+  void run_syncs(const DeferredSyncs& syncs) override;
   void discard_staging(const std::string& staging_name) override;
   void read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) override;
   void read_object_range(const ObjectDescriptor& descriptor, Range range, const ByteSink& sink) override;

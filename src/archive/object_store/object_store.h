@@ -42,6 +42,12 @@ struct ObjectFingerprint {
 inline constexpr std::uint64_t kMinimumPartBytes = 8 * kMebibyte;
 inline constexpr std::uint64_t kMaximumPartCount = 10'000;
 
+// The syncs that several operations of a directory store leave to one call of ObjectStore::run_syncs().
+struct DeferredSyncs {
+  std::vector<Path> files;
+  std::vector<Path> directories;
+};
+
 class PartWriter {
  public:
   virtual ~PartWriter() = default;
@@ -69,6 +75,8 @@ class ObjectWriter : public PartWriter {
   // Call it after the last part, and run its jobs before finish_object(). Throws kInvalidArgument for a tar
   // archive that cannot be unpacked.
   virtual std::vector<BlockingJob> begin_unpacking() { return {}; }
+  // Optional, for a file, after the last part. Run the syncs before finish_object(), which then omits them.
+  virtual void defer_syncs(DeferredSyncs& /*syncs*/) {}
   // Throws kUnavailable if the linked file was written after link_file().
   virtual StagedObject finish_object() = 0;
 };
@@ -101,7 +109,8 @@ class ObjectStore {
 
   // Throws kAlreadyExists if other content is known to occupy the key.
   virtual void check_key_is_usable(const ObjectDescriptor& descriptor) = 0;
-  // Includes that check.
+  // Includes that check. In a directory store, the staging name of a plain file may be GROUP/INDEX. The files
+  // of a group take fewer inodes. Discard GROUP after all of them.
   virtual std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
                                                      const ObjectDescriptor& descriptor) = 0;
   // Stages the bytes of the exposed `source`, if possible without sending them again. Includes that check.
@@ -110,6 +119,11 @@ class ObjectStore {
   // Returns true once the object is visible and durable, whichever caller exposed it. Returns false if it is
   // not visible and no caller can expose `object` any more. It never replaces an object.
   virtual bool expose_object(const StagedObject& object, StagingOrigin origin) = 0;
+  // The same, but the syncs must run before the exposure is recorded, or its staging discarded.
+  virtual bool expose_in_batch(const StagedObject& object, StagingOrigin origin, DeferredSyncs& /*syncs*/) {
+    return expose_object(object, origin);
+  }
+  virtual void run_syncs(const DeferredSyncs& /*syncs*/) {}
   // Atomic with respect to expose_object(), and harmless after it.
   virtual void discard_staging(const std::string& staging_name) = 0;
 

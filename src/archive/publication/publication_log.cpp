@@ -243,13 +243,15 @@ void PublicationLog::remove_batches(std::uint64_t end_index) const {
 // Returns how many of one stream's proposals took effect. Each object is visible before the next is exposed.
 std::size_t PublicationLog::expose_stream(std::span<const Proposal* const> proposals,
                                           StagingOrigin origin) const {
+  DeferredSyncs syncs;
   const auto lost = std::ranges::find_if(proposals, [&](const Proposal* proposal) {
     if (!proposal->object) return false;
-    const bool is_visible = store_.expose_object(*proposal->object, origin);
+    const bool is_visible = store_.expose_in_batch(*proposal->object, origin, syncs);
     const std::scoped_lock lock(exposure_mutex_);
     if (is_visible) exposed_names_.insert(proposal->object->staging_name);
     return !exposed_names_.contains(proposal->object->staging_name);
   });
+  store_.run_syncs(syncs);
   // Otherwise a paused gateway could expose a later one after its sequence number has gone to another
   // transfer.
   for (const Proposal* proposal : std::span(lost, proposals.end()) | std::views::drop(1)) {

@@ -7,6 +7,7 @@
 #include "archive/publication/base_range_cache.h"
 #include "archive/publication/base_store.h"
 #include "archive/publication/publisher.h"
+#include "archive/publication/staging_batcher.h"
 #include "archive/publication/staging_progress.h"
 #include "archive/publication/staging_queue.h"
 
@@ -43,6 +44,7 @@ struct PublisherContext {
                           object_store.is_remote() ? WorkLane::kRequest : WorkLane::kArchive,
                           object_store.is_remote() ? kMaximumRunningUploadJobs : kMaximumRunningStagingJobs};
   StagingQueue small_upload_queue{environment.loop, WorkLane::kRequest, kMaximumRunningSmallUploadJobs};
+  StagingBatcher batcher{environment.loop, object_store};
 
   void defer_callback(std::function<void()> callback) const {
     environment.loop.schedule_callback(environment.loop.get_time(), std::move(callback));

@@ -44,6 +44,7 @@ class StagingOutput final : public PartWriter {
   bool needs_ordered_parts() const override { return first_writer_->needs_ordered_parts(); }
   void add_tar_members(const IntervalSet& members) override;
   std::vector<BlockingJob> begin_unpacking() { return collect_jobs(&ObjectWriter::begin_unpacking); }
+  void defer_syncs(DeferredSyncs& syncs) { first_writer_->defer_syncs(syncs); }  // Only without a base.
   // Returns the visible file, and the base unless that is absent or already retained.
   std::pair<StagedObject, std::optional<StagedObject>> finish_objects(const BaseStore& bases);
 

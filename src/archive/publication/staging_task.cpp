@@ -13,8 +13,9 @@ namespace {
 // Saving progress takes several syncs.
 constexpr std::uint64_t kMinimumProgressBytes = 32 * kMebibyte;
 constexpr std::uint64_t kMaximumProgressCount = 128;  // For each file.
+constexpr Duration kMinimumProgressInterval = 2s;
 constexpr std::uint64_t kMaximumSmallObjectBytes = kMebibyte;
-constexpr Duration kDiscardRetryDelay = 2s;
+constexpr std::uint64_t kMaximumBatchedBytes = 256 * kKibibyte;
 constexpr Duration kBaseDamageLifetime = 60s;  // Checking a damaged copy again reads the whole file.
 
 // S3's conditional write protects one key, but not the other names below a sequence number.
@@ -52,17 +53,22 @@ StagingTask::StagingTask(PublisherContext& context, const StagingTarget& target,
                                      context.bulk_queue.get_backlog_delay(manifest.orbital_node) +
                                      context.small_upload_queue.get_backlog_delay(manifest.orbital_node))),
       source_(std::move(source)),
-      staging_name_(object_store_.create_staging_name()),
       part_bytes_(compute_part_bytes(content_.size_bytes)),
       callback_(std::move(callback)),
       verifier_(content_) {
   if (!std::holds_alternative<Path>(source_)) unverified_ranges_.add_range({0, content_.payload_bytes});
+  is_batched_ = !object_store_.is_remote() && std::holds_alternative<TransferId>(source_) &&
+                std::max(content_.size_bytes, content_.payload_bytes) <= kMaximumBatchedBytes && content_.size_bytes > 0 &&
+                !content_.is_directory && !content_.base && retained_sequence_ == 0 && is_published_key(descriptor_.key) &&
+                content_.compression != Compression::kZstd &&
+                get_readable_ranges().contains_range({0, content_.payload_bytes});
+  if (!is_batched_) staging_name_ = object_store_.create_staging_name();
 }
 
 void StagingTask::start_jobs() {
   if (!callback_) return discard_staging();
   if (phase_ == Phase::kBegin) {
-    if (job_count_ == 0) start_first_job();
+    if (job_count_ == 0) is_batched_ ? start_batched_job() : start_first_job();
     return;
   }
   if (phase_ == Phase::kDone) return;
@@ -132,6 +138,26 @@ void StagingTask::start_first_job() {
       });
 }
 
+// After any failure the task starts again with separate jobs, which find the cause.
+void StagingTask::start_batched_job() {
+  ++job_count_;
+  const auto write = [this, reader = open_reader(), reserved_bytes = count_reserved_bytes(
+                                                        /*is_payload_complete=*/true)](DeferredSyncs& syncs) {
+    write_small_file(reader, reserved_bytes);
+    output_->defer_syncs(syncs);
+  };
+  const auto completion = [this, self = shared_from_this()](const std::optional<Error>& error) {
+    --job_count_;
+    if (!callback_) return discard_staging();
+    if (!error) return report_result(*object_);
+    output_.reset();
+    context_.batcher.discard_staging(std::exchange(staging_name_, object_store_.create_staging_name()));
+    is_batched_ = is_linked_ = false;
+    start_jobs();
+  };
+  context_.batcher.submit_job(rank_, {[this](const std::string& name) { staging_name_ = name; }, write, [this] { finish_object(); }, completion});
+}
+
 void StagingTask::handle_error() {
   if (!content_.base || error_->get_code() != ErrorCode::kNotFound) return report_result(*error_);
   error_ = Error(ErrorCode::kUnavailable, "{}", error_->what());
@@ -191,20 +217,31 @@ SpaceReservation StagingTask::compute_space_reservation() const {
           get_readable_ranges().contains_range({0, content_.payload_bytes})};
 }
 
-// A checkpoint needs space for its retained base too. A file that awaits its next contact does not keep a
-// complete one out of the store, nor a file its predecessor.
+// A file that awaits its next contact does not keep a complete one out of the store, nor a file its
+// predecessor.
+std::uint64_t StagingTask::count_reserved_bytes(bool is_payload_complete) const {
+  std::uint64_t reserved_bytes = predecessor_bytes_;
+  for (const auto& [name, other] : context_.space_reservations) {
+    if (other.is_payload_complete || !is_payload_complete) reserved_bytes += other.size_bytes;
+  }
+  return reserved_bytes;
+}
+
+void StagingTask::check_space(std::uint64_t size_bytes, std::uint64_t reserved_bytes) const {
+  if (size_bytes > subtract_saturating(free_bytes_, reserved_bytes)) {
+    throw Error(ErrorCode::kStorageExhausted, "cannot stage {}: No space left on device for size_bytes={}",
+                object_store_.format_location(descriptor_.key), content_.size_bytes);
+  }
+}
+
 void StagingTask::reserve_space() {
   written_bytes_ = resumed_parts_.count_bytes();
   const SpaceReservation reservation = compute_space_reservation();
-  std::uint64_t reserved_bytes = predecessor_bytes_;
-  for (const auto& [name, other] : context_.space_reservations) {
-    if (other.is_payload_complete || !reservation.is_payload_complete) reserved_bytes += other.size_bytes;
-  }
-  if (reservation.size_bytes > subtract_saturating(free_bytes_, reserved_bytes)) {
-    error_ = Error(ErrorCode::kStorageExhausted, "cannot stage {}: No space left on device for size_bytes={}",
-                   object_store_.format_location(descriptor_.key), content_.size_bytes);
-  } else if (reservation.size_bytes > part_bytes_) {
-    context_.space_reservations[staging_name_] = reservation;
+  try {
+    check_space(reservation.size_bytes, count_reserved_bytes(reservation.is_payload_complete));
+    if (reservation.size_bytes > part_bytes_) context_.space_reservations[staging_name_] = reservation;
+  } catch (const Error& error) {
+    error_ = error;
   }
 }
 
@@ -251,13 +288,14 @@ void StagingTask::start_pipeline_jobs() {
 }
 
 void StagingTask::save_progress_if_due() {
-  if (is_saving_progress_ ||
+  if (is_saving_progress_ || environment_.loop.get_time() < next_save_time_ ||
       written_bytes_ <
           saved_bytes_ + std::max(kMinimumProgressBytes, content_.size_bytes / kMaximumProgressCount))
     return;
   saved_bytes_ = written_bytes_;
   if (pipeline_->get_verified_parts().count_bytes() == 0) return;
   is_saving_progress_ = true;
+  next_save_time_ = environment_.loop.get_time() + kMinimumProgressInterval;
   submit_job(
       JobKind::kRequest, phase_,
       [this, parts = pipeline_->get_verified_parts()] { output_->save_progress(parts); },
@@ -304,14 +342,17 @@ void StagingTask::report_result(const StagingResult& result) {
 void StagingTask::discard_staging() {
   if (job_count_ > 0) return;  // The last job's completion calls this again.
   release_resources();
+  if (is_batched_) {
+    if (!staging_name_.empty()) context_.batcher.discard_staging(std::exchange(staging_name_, {}));
+    return;
+  }
   EventLoop& loop = environment_.loop;
   submit_work(
       JobKind::kRequest,
       [this] {
         if (saved_bytes_ > 0) context_.staging_progress.remove_progress(staging_name_);
         object_store_.discard_staging(staging_name_);
-        if (retained_sequence_ != 0)
-          object_store_.discard_staging(format_visible_staging_name(staging_name_));
+        if (retained_sequence_ != 0) object_store_.discard_staging(format_visible_staging_name(staging_name_));
       },
       [&loop, self = shared_from_this()](const std::optional<Error>& error) {
         if (!error) return;
@@ -361,6 +402,30 @@ void StagingTask::begin_object(const PayloadReader* reader, bool is_payload_comp
       status && status->size_bytes == content_.payload_bytes && output_->link_file(file_system, *path);
 }
 
+void StagingTask::write_small_file(const std::shared_ptr<PayloadReader>& reader, std::uint64_t reserved_bytes) {
+  begin_object(reader.get(), /*is_payload_complete=*/true);
+  const Range payload_range{0, content_.payload_bytes};
+  if (content_.compression == Compression::kNone) check_verbatim_content();
+  if (!reader || (is_linked_ ? !ChainVerifier(content_).read_verified_part(*reader, payload_range) : !uses_pipeline()))
+    throw Error(ErrorCode::kUnavailable, "the payload of {} is absent or corrupt", descriptor_.key);
+  if (is_linked_) return;
+  check_space(content_.size_bytes, reserved_bytes);
+  PartPipeline pipeline(content_, *output_,
+                        {.open_reader = [&] { return std::shared_ptr(reader); },
+                         .total_unhashed_bytes = std::make_shared<std::uint64_t>()},
+                        {});
+  while (const std::optional<PartPipeline::Step> step = pipeline.take_step(payload_range)) {
+    step->job();
+    step->completion();
+  }
+  pipeline.check_result();
+}
+
+void StagingTask::check_verbatim_content() const {
+  if (content_.sha256 != content_.payload_sha256 || content_.size_bytes != content_.payload_bytes)
+    throw Error(ErrorCode::kInvalidArgument, "the manifest's file differs from its uncompressed payload");
+}
+
 // A finished object may be named by an intent, so no later process may take it over.
 void StagingTask::finish_object() {
   if (saved_bytes_ > 0) context_.staging_progress.remove_progress(staging_name_);
@@ -374,9 +439,8 @@ void StagingTask::finish_bytes(PayloadReader* reader) {
     write_stream([](const ByteSink&) {});
   } else if (content_.compression == Compression::kZstd) {
     write_stream([&](const ByteSink& sink) { decompress_payload(reader, sink); });
-  } else if ((!pipeline_ || content_.compression == Compression::kNone) &&
-             (content_.sha256 != content_.payload_sha256 || content_.size_bytes != content_.payload_bytes)) {
-    throw Error(ErrorCode::kInvalidArgument, "the manifest's file differs from its uncompressed payload");
+  } else if (!pipeline_ || content_.compression == Compression::kNone) {
+    check_verbatim_content();
   }
   std::ranges::move(output_->begin_unpacking(), std::back_inserter(unpacking_jobs_));
   if (unpacking_jobs_.empty()) finish_object();

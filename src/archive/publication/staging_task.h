@@ -49,6 +49,7 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   bool has_written_all_bytes() const { return phase_ == Phase::kRetention; }
   // Until this call, a checkpoint's base stays in staging, so that cancel_task() returns all of its space.
   void allow_base_retention() { may_retain_base_ = true; }
+  bool is_batched() const { return is_batched_; }  // Whether it shares a job with other small files.
 
  private:
   // kDiagnosis finds out whether a payload that does not decode is corrupt.
@@ -64,9 +65,12 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
                    std::uint64_t memory_bytes = 0);
   JobKind select_finishing_kind() const;
   void start_first_job();
+  void start_batched_job();
   void retain_staged_base();
   IntervalSet get_readable_ranges() const;
   SpaceReservation compute_space_reservation() const;
+  std::uint64_t count_reserved_bytes(bool is_payload_complete) const;
+  void check_space(std::uint64_t size_bytes, std::uint64_t reserved_bytes) const;
   void reserve_space();
   bool uses_pipeline() const;
   void start_pipeline_jobs();
@@ -84,6 +88,8 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   // These run on worker threads.
   bool open_base();
   void begin_object(const PayloadReader* reader, bool is_payload_complete);
+  void write_small_file(const std::shared_ptr<PayloadReader>& reader, std::uint64_t reserved_bytes);
+  void check_verbatim_content() const;
   void finish_object();
   void finish_bytes(PayloadReader* reader);
   void write_stream(const std::function<void(const ByteSink&)>& producer);
@@ -104,7 +110,7 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   std::map<Sha256Digest, std::pair<BaseDamage, MonotonicTime>>& known_base_damage_;
   const StagingRank rank_;
   const StagingSource source_;
-  const std::string staging_name_;
+  std::string staging_name_;  // A batch sets it when it starts.
   const std::uint64_t part_bytes_;
   Callback callback_;  // Empty once cancelled.
   ChainVerifier verifier_;
@@ -115,6 +121,8 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   std::optional<PartPipeline> pipeline_;
   std::uint64_t written_bytes_ = 0;
   std::uint64_t saved_bytes_ = 0;  // Of the last saved progress.
+  MonotonicTime next_save_time_;
+  bool is_batched_ = false;
   bool is_saving_progress_ = false;
   bool may_retain_base_ = false;
   std::shared_ptr<BaseRangeCache::Entry> cache_entry_;

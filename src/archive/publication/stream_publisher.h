@@ -88,6 +88,7 @@ class StreamPublisher {
   // What one pass over the stream has found in progress.
   struct StagingLoad {
     std::size_t task_count = 0;
+    std::size_t unbatched_task_count = 0;
     std::uint64_t size_bytes = 0;
     std::uint64_t unreserved_bytes = 0;  // The space that tasks have yet to reserve in the store.
     bool has_complete_file = false;

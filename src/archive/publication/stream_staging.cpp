@@ -100,13 +100,14 @@ bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence
   transfer.task->start_jobs();
   load.has_unwritten_file |= !transfer.task->has_written_all_bytes();
   ++load.task_count;
+  if (!transfer.task->is_batched()) ++load.unbatched_task_count;
   // An inbox has reserved the space of its pulls.
   if (!context_.is_inbox && !transfer.task->has_reserved_space())
     load.unreserved_bytes += estimate_staging_bytes(*manifest.content, /*can_link=*/false);
   load.has_complete_file |= is_source_complete(transfer);
   load.size_bytes += manifest.content->size_bytes /
                      (manifest.content->compression == Compression::kBlocks ? kDecodedBytesDivisor : 1);
-  return is_source_complete(transfer) && load.task_count < kMaximumStagingTasks &&
+  return is_source_complete(transfer) && load.unbatched_task_count < kMaximumStagingTasks &&
          load.size_bytes < kMaximumStagingBytes;
 }
 

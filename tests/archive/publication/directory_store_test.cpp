@@ -160,6 +160,30 @@ TEST_F(LargeFileTest, ResumedPartsAreReadBackAgain) {
   expect_modification();
 }
 
+TEST_F(DirectoryStoreTest, GroupTellsATakenFileFromADiscardedOneAndSurvivesAPowerLoss) {
+  std::vector<std::unique_ptr<ObjectWriter>> writers;
+  DeferredSyncs syncs;
+  for (const int sequence : {1, 2, 3}) {
+    const ObjectDescriptor descriptor{format_object_key("objects/sat", "s", sequence, "f"), compute_sha256(as_bytes("content"))};
+    writers.push_back(store->begin_object(fmt::format("group/{}", sequence), descriptor));
+    writers.back()->write_part(0, 0, as_bytes("content"));
+    writers.back()->defer_syncs(syncs);
+  }
+  store->run_syncs(syncs);
+  const std::array objects{writers[0]->finish_object(), writers[1]->finish_object(), writers[2]->finish_object()};
+  store->create_record("intent", {});
+  ASSERT_TRUE(store->expose_object(objects[0], StagingOrigin::kThisProcess));
+  disk.remove_path("/store/objects/sat/s/00000001");
+  store->discard_staging(objects[1].staging_name);
+  EXPECT_TRUE(store->expose_object(objects[0], StagingOrigin::kUnknown));
+  EXPECT_FALSE(store->expose_object(objects[1], StagingOrigin::kUnknown));
+  disk.simulate_power_loss(PowerLossMode::kDropAll);
+  EXPECT_TRUE(store->expose_object(objects[2], StagingOrigin::kUnknown));
+  store->discard_staging("group");
+  EXPECT_THAT(disk.list_directory("/store/staging"), IsEmpty());
+  EXPECT_EQ(as_text(read_whole_file(disk, "/store/objects/sat/s/00000003/f")), "content");
+}
+
 // An exposure's rename() may have resolved the staging directory before the discard renamed it.
 TEST_F(DirectoryStoreTest, DiscardRemovesNoFileThatAConcurrentRenameCanExpose) {
   for (const auto& [name, child_name] :

@@ -242,7 +242,7 @@ class InterruptedStagingTest : public testing::Test {
     machine.scheduler.run_for(1s);
     initial_bytes = machine.disk.get_used_bytes();
     file_system.before_open = [this, handle_full_disk](const Path& path, OpenMode mode) {
-      if (mode != OpenMode::kCreateExclusive ||
+      if (mode != OpenMode::kCreateIfMissing ||
           !machine.disk.get_status(path.parent_path() / "object" / first.manifest.name) ||
           std::exchange(is_full, true))
         return;

@@ -4,6 +4,9 @@
 // An object that consumers may take is staged one level deeper, below staging/STAGING_NAME/object. Its
 // exposure leaves staging/STAGING_NAME with only a marker, whereas a discard by any release removes all of it
 // at once.
+//
+// With a staging name GROUP/INDEX, that directory itself is renamed, and the group's objects share a marker in
+// staging/GROUP. The discard of one of them leaves an empty GROUP/INDEX.discarded, which voids it for that one.
 #include "archive/object_store/directory/directory_store.h"
 
 #include <mutex>
@@ -23,6 +26,13 @@ namespace {
 constexpr int kRenameAttemptCount = 2;
 constexpr const char* kStagedDirectoryName = "object";
 constexpr const char* kAlternativeStagedDirectoryName = "object-directory";
+
+bool is_group_member(const std::string& staging_name) { return staging_name.find('/') != std::string::npos; }
+Path get_discarded_path(Path path) { return path += ".discarded"; }
+
+void add_directory(DeferredSyncs& syncs, const Path& directory) {
+  if (std::ranges::count(syncs.directories, directory.native(), &Path::native) == 0) syncs.directories.push_back(directory);
+}
 
 // Whether the error means that files vanished or changed while they were read.
 bool is_concurrent_change(const Error& error) {
@@ -91,12 +101,29 @@ class DirectoryStore final : public ObjectStore {
                                              const ObjectDescriptor& descriptor) override;
 
   bool expose_object(const StagedObject& object, StagingOrigin origin) override {
+    DeferredSyncs syncs;
+    const bool is_exposed = expose_in_batch(object, origin, syncs);
+    run_syncs(syncs);
+    return is_exposed;
+  }
+
+  // Another gateway may discard a staging directory at any time.
+  void run_syncs(const DeferredSyncs& syncs) override {
+    try {
+      file_system_.sync_paths(syncs.files, syncs.directories);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound || !syncs.files.empty()) throw;
+      for (const Path& directory : syncs.directories) sync_if_present(directory);
+    }
+  }
+
+  bool expose_in_batch(const StagedObject& object, StagingOrigin origin, DeferredSyncs& syncs) override {
     const Path path = get_path(object.descriptor.key);
     const Path directory = get_object_directory(object.descriptor.key);
     if (is_staging_intact(object, origin) && try_rename_staging(get_staged_directory(object), directory)) {
       // A consumer may have moved the parent since. The rename has also changed its source's directory.
       if (!sync_if_present(directory.parent_path())) file_system_.sync_directory(get_path(kStagingKey));
-      if (is_published_key(object.descriptor.key)) sync_if_present(get_staging_path(object.staging_name));
+      if (is_published_key(object.descriptor.key)) add_directory(syncs, get_marker_directory(object));
       return true;
     }
     const bool was_staged = file_system_.get_status(get_staged_directory(object)) &&
@@ -114,11 +141,13 @@ class DirectoryStore final : public ObjectStore {
     }
     file_system_.sync_directory(directory.parent_path());
     sync_if_present(get_staging_path(object.staging_name));
+    if (is_group_member(object.staging_name)) sync_if_present(get_marker_directory(object));
     return true;
   }
 
   void discard_staging(const std::string& staging_name) override {
     remove_staging_directory(staging_name);
+    if (is_group_member(staging_name)) return;
     file_system_.remove_path(get_staged_tar_path(staging_name));
     file_system_.remove_path(get_member_directory(get_staged_tar_path(staging_name)));
   }
@@ -222,14 +251,15 @@ class DirectoryStore final : public ObjectStore {
   Path get_staged_tar_path(const std::string& name) const { return get_staging_path(name + ".tar"); }
   Path get_staged_directory(const StagedObject& object) const {
     Path path = get_staging_path(object.staging_name);
-    if (!is_published_key(object.descriptor.key)) return path;
+    if (!is_published_key(object.descriptor.key) || is_group_member(object.staging_name)) return path;
     // Release 0.3.0 staged at staging/STAGING_NAME/NAME, so the two paths must differ.
     return path / (get_object_name(object.descriptor.key) == kStagedDirectoryName
                        ? kAlternativeStagedDirectoryName
                        : kStagedDirectoryName);
   }
+  Path get_marker_directory(const StagedObject& object) const { return get_staged_directory(object).parent_path(); }
   Path get_marker_path(const StagedObject& object) const {
-    const Path path = get_staging_path(object.staging_name);
+    const Path path = get_marker_directory(object);
     return path / file_system_.get_volatile_id(path);
   }
   Path get_staged_path(const StagedObject& object) const {
@@ -262,8 +292,9 @@ class DirectoryStore final : public ObjectStore {
   // Returns the staged path.
   Path create_staging_directory(const StagedObject& object) {
     ensure_directory(get_path(kStagingKey));
-    file_system_.create_directory(get_staging_path(object.staging_name));
-    if (is_published_key(object.descriptor.key)) file_system_.create_directory(get_staged_directory(object));
+    const Path directory = get_staged_directory(object);
+    if (directory.parent_path() != get_path(kStagingKey)) file_system_.create_directory(directory.parent_path());
+    file_system_.create_directory(directory);
     if (Path(get_object_name(object.descriptor.key)).has_parent_path())
       create_directories_durably(file_system_, get_staged_path(object).parent_path());
     return get_staged_path(object);
@@ -274,6 +305,7 @@ class DirectoryStore final : public ObjectStore {
   bool has_exposure_marker(const StagedObject& object) {
     return is_published_key(object.descriptor.key) && evaluate_on_files([&] {
              return !file_system_.get_status(get_staged_directory(object)) &&
+                    !file_system_.get_status(get_discarded_path(get_staged_directory(object))) &&
                     file_system_.get_status(get_marker_path(object)) &&
                     !file_system_.get_status(get_path(object.descriptor.key));
            });
@@ -391,15 +423,34 @@ class DirectoryStore final : public ObjectStore {
   bool remove_staging_directory(const std::string& staging_name) {
     const Path path = get_staging_path(staging_name);
     if (!file_system_.get_status(path)) return false;  // A rename would lock staging/.
+    if (is_group_member(staging_name)) return remove_group_member(path);
     const Path discarded_path = get_staging_path(create_staging_name());
     if (!rename_if_present(path, discarded_path)) return false;
     // An exposure's rename() may have resolved `path` already. Only a rename of its own source excludes it.
-    for (const char* name : {kStagedDirectoryName, kAlternativeStagedDirectoryName}) {
-      if (file_system_.get_status(discarded_path / name))
-        rename_if_present(discarded_path / name, (discarded_path / name).concat(".discarded"));
+    for (const std::string& name : list_names(discarded_path)) {
+      const Path child = discarded_path / name;
+      if (child.extension() != ".discarded" && file_system_.get_status(child).value_or(FileStatus()).is_directory)
+        rename_if_present(child, get_discarded_path(child));
     }
     file_system_.remove_path(discarded_path);
     return true;
+  }
+
+  bool remove_group_member(const Path& path) {
+    if (!rename_if_present(path, get_discarded_path(path))) return false;
+    for (const std::string& name : list_names(get_discarded_path(path)))
+      file_system_.remove_path(get_discarded_path(path) / name);
+    return true;
+  }
+
+  // Empty unless `path` is a directory.
+  std::vector<std::string> list_names(const Path& path) {
+    try {
+      if (require_status(path).is_directory) return file_system_.list_directory(path);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound) throw;
+    }
+    return {};
   }
 
   void remove_atomically(const Path& path) {
@@ -580,9 +631,20 @@ class DirectoryStore::Writer final : public ObjectWriter {
     return jobs;
   }
 
+  void defer_syncs(DeferredSyncs& syncs) override {
+    OBT_CHECK(!object_.descriptor.is_directory);
+    if (!is_linked_) {
+      if (!file_system_.get_status(file_path_)) return;  // An empty file has no part.
+      file_fingerprint_ = store_.compute_fingerprint(file_path_);
+    }
+    syncs.files.push_back(file_path_);
+    for (const Path& directory : finish_staging_directory()) add_directory(syncs, directory);
+    has_deferred_syncs_ = true;
+  }
+
   StagedObject finish_object() override {
     try {
-      if (!object_.descriptor.is_directory) sync_file();
+      if (!object_.descriptor.is_directory && !has_deferred_syncs_) sync_file();
       if (!is_linked_ && !has_read_back_jobs_) store_.run_jobs(create_read_back_jobs());
       object_.receipt = object_.descriptor.is_directory ? finish_directory() : file_fingerprint_;
       check_file_fingerprint();
@@ -595,16 +657,18 @@ class DirectoryStore::Writer final : public ObjectWriter {
       file_system_.remove_path(file_path_);
       file_system_.remove_path(get_member_directory(file_path_));
     }
-    file_system_.sync_directory(staged_path_.parent_path());
-    if (is_published_key(object_.descriptor.key)) {
-      file_system_.open_file(store_.get_marker_path(object_), OpenMode::kCreateExclusive,
-                             CacheMode::kBuffered);
-      file_system_.sync_directory(store_.get_staging_path(object_.staging_name));
-    }
+    if (!has_deferred_syncs_) file_system_.sync_paths({}, finish_staging_directory());
     return object_;
   }
 
  private:
+  // Returns the directories to sync.
+  std::vector<Path> finish_staging_directory() {
+    if (!is_published_key(object_.descriptor.key)) return {staged_path_.parent_path()};
+    file_system_.open_file(store_.get_marker_path(object_), OpenMode::kCreateIfMissing, CacheMode::kBuffered);
+    return {staged_path_.parent_path(), store_.get_marker_directory(object_)};
+  }
+
   std::vector<BlockingJob> create_read_back_jobs() {
     has_read_back_jobs_ = true;
     OBT_CHECK(resumption_jobs_.empty());
@@ -651,6 +715,7 @@ class DirectoryStore::Writer final : public ObjectWriter {
   std::vector<BlockingJob> resumption_jobs_;
   Bytes file_fingerprint_;
   bool is_linked_ = false;
+  bool has_deferred_syncs_ = false;
   bool has_read_back_jobs_ = false;
 };
 
