@@ -58,8 +58,9 @@ StagingTask::StagingTask(PublisherContext& context, const StagingTarget& target,
       verifier_(content_) {
   if (!std::holds_alternative<Path>(source_)) unverified_ranges_.add_range({0, content_.payload_bytes});
   is_batched_ = !object_store_.is_remote() && std::holds_alternative<TransferId>(source_) &&
-                std::max(content_.size_bytes, content_.payload_bytes) <= kMaximumBatchedBytes && content_.size_bytes > 0 &&
-                !content_.is_directory && !content_.base && retained_sequence_ == 0 && is_published_key(descriptor_.key) &&
+                std::max(content_.size_bytes, content_.payload_bytes) <= kMaximumBatchedBytes &&
+                content_.size_bytes > 0 && !content_.is_directory && !content_.base &&
+                retained_sequence_ == 0 && is_published_key(descriptor_.key) &&
                 content_.compression != Compression::kZstd &&
                 get_readable_ranges().contains_range({0, content_.payload_bytes});
   if (!is_batched_) staging_name_ = object_store_.create_staging_name();
@@ -141,8 +142,9 @@ void StagingTask::start_first_job() {
 // After any failure the task starts again with separate jobs, which find the cause.
 void StagingTask::start_batched_job() {
   ++job_count_;
-  const auto write = [this, reader = open_reader(), reserved_bytes = count_reserved_bytes(
-                                                        /*is_payload_complete=*/true)](DeferredSyncs& syncs) {
+  const auto write = [this, reader = open_reader(),
+                      reserved_bytes = count_reserved_bytes(
+                          /*is_payload_complete=*/true)](DeferredSyncs& syncs) {
     write_small_file(reader, reserved_bytes);
     output_->defer_syncs(syncs);
   };
@@ -155,7 +157,8 @@ void StagingTask::start_batched_job() {
     is_batched_ = is_linked_ = false;
     start_jobs();
   };
-  context_.batcher.submit_job(rank_, {[this](const std::string& name) { staging_name_ = name; }, write, [this] { finish_object(); }, completion});
+  context_.batcher.submit_job(rank_, {[this](const std::string& name) { staging_name_ = name; }, write,
+                                      [this] { finish_object(); }, completion});
 }
 
 void StagingTask::handle_error() {
@@ -352,7 +355,8 @@ void StagingTask::discard_staging() {
       [this] {
         if (saved_bytes_ > 0) context_.staging_progress.remove_progress(staging_name_);
         object_store_.discard_staging(staging_name_);
-        if (retained_sequence_ != 0) object_store_.discard_staging(format_visible_staging_name(staging_name_));
+        if (retained_sequence_ != 0)
+          object_store_.discard_staging(format_visible_staging_name(staging_name_));
       },
       [&loop, self = shared_from_this()](const std::optional<Error>& error) {
         if (!error) return;
@@ -402,11 +406,13 @@ void StagingTask::begin_object(const PayloadReader* reader, bool is_payload_comp
       status && status->size_bytes == content_.payload_bytes && output_->link_file(file_system, *path);
 }
 
-void StagingTask::write_small_file(const std::shared_ptr<PayloadReader>& reader, std::uint64_t reserved_bytes) {
+void StagingTask::write_small_file(const std::shared_ptr<PayloadReader>& reader,
+                                   std::uint64_t reserved_bytes) {
   begin_object(reader.get(), /*is_payload_complete=*/true);
   const Range payload_range{0, content_.payload_bytes};
   if (content_.compression == Compression::kNone) check_verbatim_content();
-  if (!reader || (is_linked_ ? !ChainVerifier(content_).read_verified_part(*reader, payload_range) : !uses_pipeline()))
+  if (!reader ||
+      (is_linked_ ? !ChainVerifier(content_).read_verified_part(*reader, payload_range) : !uses_pipeline()))
     throw Error(ErrorCode::kUnavailable, "the payload of {} is absent or corrupt", descriptor_.key);
   if (is_linked_) return;
   check_space(content_.size_bytes, reserved_bytes);

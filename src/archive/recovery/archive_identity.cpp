@@ -45,7 +45,7 @@ std::uint64_t format_archive(const ArchiveConfig& config, FileSystem& file_syste
         *config.id, config.store,
         ids.empty() ? "has no identity" : fmt::format("holds archive {:016x}", ids.front()));
   }
-  check_store(*store, "format");
+  check_store(*store, store->create_staging_name());  // Several machines may format it at once.
   if (ids.empty()) {
     const Bytes record = encode_identity({random.draw_value<std::uint64_t>()});
     if (!store->create_record(kIdentityKey, record) && read_archive_ids(*store).empty())

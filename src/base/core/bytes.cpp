@@ -18,11 +18,13 @@ constexpr std::size_t kBulkBufferBytes = 300 << 10;  // Slow links and idle node
 
 // Huge pages make direct I/O and copies cheaper (journal/data-path.md). The advice covers the pages
 // around the buffer, and for one on the heap also the heap's unused end: an allocation writes a header after
-// its buffer, which would otherwise map a small page there. It fails harmlessly for a part that is not mapped.
+// its buffer, which would otherwise map a small page there. It fails harmlessly for a part that is not
+// mapped.
 void advise_huge_pages(MutableByteView bytes) {
   const std::size_t page_offset = reinterpret_cast<std::uintptr_t>(bytes.data()) % kHugePageBytes;
   const auto heap_bytes = static_cast<std::size_t>(static_cast<std::uint8_t*>(sbrk(0)) - bytes.data());
-  const std::size_t size = page_offset + (heap_bytes < kMaximumAdvisedBytes ? std::max(heap_bytes, bytes.size()) : bytes.size());
+  const std::size_t size =
+      page_offset + (heap_bytes < kMaximumAdvisedBytes ? std::max(heap_bytes, bytes.size()) : bytes.size());
   madvise(bytes.data() - page_offset, size + -size % kHugePageBytes + kHugePageBytes, MADV_HUGEPAGE);
 }
 

@@ -233,7 +233,8 @@ void PosixFileSystem::sync_directory(const Path& path) {
 // One syncfs() also waits for unrelated writes, but saves a disk flush for each file.
 void PosixFileSystem::sync_paths(std::span<const Path> files, std::span<const Path> directories) {
   constexpr std::size_t kMaximumSingleSyncCount = 64;
-  if (files.size() + directories.size() <= kMaximumSingleSyncCount) return FileSystem::sync_paths(files, directories);
+  if (files.size() + directories.size() <= kMaximumSingleSyncCount)
+    return FileSystem::sync_paths(files, directories);
   PosixFile(options_, (files.empty() ? directories : files).front(), O_RDONLY).sync_file_system();
   for (const Path& path : files) PosixFile(options_, path, O_RDONLY).check_writeback();
 }

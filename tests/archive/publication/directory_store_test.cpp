@@ -164,13 +164,15 @@ TEST_F(DirectoryStoreTest, GroupTellsATakenFileFromADiscardedOneAndSurvivesAPowe
   std::vector<std::unique_ptr<ObjectWriter>> writers;
   DeferredSyncs syncs;
   for (const int sequence : {1, 2, 3}) {
-    const ObjectDescriptor descriptor{format_object_key("objects/sat", "s", sequence, "f"), compute_sha256(as_bytes("content"))};
+    const ObjectDescriptor descriptor{format_object_key("objects/sat", "s", sequence, "f"),
+                                      compute_sha256(as_bytes("content"))};
     writers.push_back(store->begin_object(fmt::format("group/{}", sequence), descriptor));
     writers.back()->write_part(0, 0, as_bytes("content"));
     writers.back()->defer_syncs(syncs);
   }
   store->run_syncs(syncs);
-  const std::array objects{writers[0]->finish_object(), writers[1]->finish_object(), writers[2]->finish_object()};
+  const std::array objects{writers[0]->finish_object(), writers[1]->finish_object(),
+                           writers[2]->finish_object()};
   store->create_record("intent", {});
   ASSERT_TRUE(store->expose_object(objects[0], StagingOrigin::kThisProcess));
   disk.remove_path("/store/objects/sat/s/00000001");

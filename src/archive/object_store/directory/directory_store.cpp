@@ -5,8 +5,9 @@
 // exposure leaves staging/STAGING_NAME with only a marker, whereas a discard by any release removes all of it
 // at once.
 //
-// With a staging name GROUP/INDEX, that directory itself is renamed, and the group's objects share a marker in
-// staging/GROUP. The discard of one of them leaves an empty GROUP/INDEX.discarded, which voids it for that one.
+// With a staging name GROUP/INDEX, that directory itself is renamed, and the group's objects share a marker
+// in staging/GROUP. The discard of one of them leaves an empty GROUP/INDEX.discarded, which voids it for that
+// one.
 #include "archive/object_store/directory/directory_store.h"
 
 #include <mutex>
@@ -31,7 +32,8 @@ bool is_group_member(const std::string& staging_name) { return staging_name.find
 Path get_discarded_path(Path path) { return path += ".discarded"; }
 
 void add_directory(DeferredSyncs& syncs, const Path& directory) {
-  if (std::ranges::count(syncs.directories, directory.native(), &Path::native) == 0) syncs.directories.push_back(directory);
+  if (std::ranges::count(syncs.directories, directory.native(), &Path::native) == 0)
+    syncs.directories.push_back(directory);
 }
 
 // Whether the error means that files vanished or changed while they were read.
@@ -257,7 +259,9 @@ class DirectoryStore final : public ObjectStore {
                        ? kAlternativeStagedDirectoryName
                        : kStagedDirectoryName);
   }
-  Path get_marker_directory(const StagedObject& object) const { return get_staged_directory(object).parent_path(); }
+  Path get_marker_directory(const StagedObject& object) const {
+    return get_staged_directory(object).parent_path();
+  }
   Path get_marker_path(const StagedObject& object) const {
     const Path path = get_marker_directory(object);
     return path / file_system_.get_volatile_id(path);
@@ -293,7 +297,8 @@ class DirectoryStore final : public ObjectStore {
   Path create_staging_directory(const StagedObject& object) {
     ensure_directory(get_path(kStagingKey));
     const Path directory = get_staged_directory(object);
-    if (directory.parent_path() != get_path(kStagingKey)) file_system_.create_directory(directory.parent_path());
+    if (directory.parent_path() != get_path(kStagingKey))
+      file_system_.create_directory(directory.parent_path());
     file_system_.create_directory(directory);
     if (Path(get_object_name(object.descriptor.key)).has_parent_path())
       create_directories_durably(file_system_, get_staged_path(object).parent_path());
@@ -429,7 +434,8 @@ class DirectoryStore final : public ObjectStore {
     // An exposure's rename() may have resolved `path` already. Only a rename of its own source excludes it.
     for (const std::string& name : list_names(discarded_path)) {
       const Path child = discarded_path / name;
-      if (child.extension() != ".discarded" && file_system_.get_status(child).value_or(FileStatus()).is_directory)
+      if (child.extension() != ".discarded" &&
+          file_system_.get_status(child).value_or(FileStatus()).is_directory)
         rename_if_present(child, get_discarded_path(child));
     }
     file_system_.remove_path(discarded_path);
