@@ -500,7 +500,8 @@ void NodePublisher::submit_log_job(std::function<void()> work, std::function<voi
       request_update();
       return on_success();
     }
-    spdlog::warn("publication for {} will be retried: {}", node_.name, error->what());
+    if (log_error_ != error->what())
+      spdlog::warn("publication for {} will be retried: {}", node_.name, error->what());
     context_.record_error(log_error_, error, node_.id, std::nullopt);
     is_caught_up_ = false;  // The failed operation may have created a record.
     suspend_log(retry_delay_.take_delay());
