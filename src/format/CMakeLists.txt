@@ -8,4 +8,4 @@ set_source_files_properties(content/containers/float_runs.cpp content/floats/low
 # It includes itself once for each instruction set.
 set_source_files_properties(content/floats/float_kernels.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
-add_layer(format LAYERS base PACKAGES libcbor libarchive libzstd bzip3 libhwy)
+add_layer(format LAYERS base PACKAGES libcbor libarchive libzstd bzip3 libhwy libjxl)

@@ -2,11 +2,13 @@
 
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
-from command_support import hash_file, push_path, write_random_file
+from command_support import hash_file, push_path, read_tree, write_random_file
 from lab_support import OBT, REPOSITORY, run_obt, wait_until
 from release_fixture import FixtureCluster, pull_shard
+from shard_support import SAMPLE_DIRECTORY, wait_for_recompression
 
 
 @pytest.fixture
@@ -50,6 +52,12 @@ def test_files_cross_between_arm64_and_x86_64(fleet, tmp_path, arm64_node):
         assert hash_file(fleet.run_json("archive-1", "status", transfer["id"])["path"]) == hash_file(path)
         fleet.run_command("archive-1", "put", path, path.name)
         assert hash_file(pull_shard(fleet, path.name, "--wait")["path"]) == hash_file(path)
+    # It has gzip, zstd, snappy and JPEG data, which one processor unwraps and the other restores.
+    put_bytes = fleet.run_json("archive-1", "put", SAMPLE_DIRECTORY, "formats")["payload_bytes"]
+    payload_bytes = wait_for_recompression(fleet, "formats", put_bytes)
+    transfer = pull_shard(fleet, "formats", "--wait")
+    assert transfer["payload_bytes"] == payload_bytes < put_bytes / 2
+    assert read_tree(Path(transfer["path"])) == read_tree(SAMPLE_DIRECTORY)
 
 
 def test_data_directory_moves_from_arm64_to_x86_64(fleet, tmp_path):

@@ -3,8 +3,11 @@
 import hashlib
 import os
 
+from lab_support import REPOSITORY, wait_until
+
 INLINE_BYTES = 1000
 LARGE_BYTES = 100_000
+SAMPLE_DIRECTORY = REPOSITORY / "tests/format/content/fixtures/shards"
 
 
 def put_shard(cluster, name, size_bytes=LARGE_BYTES, node="archive-1", content=None):
@@ -14,6 +17,17 @@ def put_shard(cluster, name, size_bytes=LARGE_BYTES, node="archive-1", content=N
     path.write_bytes(content)
     cluster.run_command(node, "put", path, name)
     return content
+
+
+def wait_for_recompression(cluster, name, put_bytes):
+    """Returns the size of the shard's payload, once that is below put_bytes."""
+
+    def get_payload_bytes():
+        [shard] = cluster.run_json("archive-1", "shards", name)["shards"]
+        return shard["payload_bytes"]
+
+    wait_until(lambda: get_payload_bytes() < put_bytes)
+    return get_payload_bytes()
 
 
 def read_shards(cluster, prefix="", node="archive-1"):

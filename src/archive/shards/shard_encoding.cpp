@@ -82,6 +82,13 @@ ShardEncoder create_stream_encoder(ByteSource source, int thread_count, std::uin
   return std::bind_front(encode_stream, std::move(source), thread_count, maximum_bytes);
 }
 
+ShardEncoder create_unwrapping_encoder(ByteSource source, UnwrappingOptions options) {
+  return [source = std::move(source), options](const PayloadSink& sink) {
+    return EncodedShard{.file = encode_unwrapped_file(source, sink.append_bytes, options),
+                        .payload_version = kUnwrappingPayloadVersion};
+  };
+}
+
 ShardEncoder select_fast_encoder(ByteView sample, ByteSource source, int thread_count) {
   // is_compressible() misses repetition over long distances.
   if (has_float_tensors(sample) ||
@@ -111,6 +118,7 @@ void describe_shard_payload(Content& content, const EncodedShard& encoded, std::
                             const Sha256Digest& payload_sha256) {
   describe_payload(content, encoded.file, payload_bytes, payload_sha256);
   if (encoded.is_zstd_stream) content.compression = Compression::kZstd;
+  content.payload_version = encoded.payload_version;
 }
 
 }  // namespace obt

@@ -1,7 +1,7 @@
 // The codings of a shard. No I/O. See journal/shard-compression.md.
 #pragma once
 
-#include "format/content/payload/payload_encoder.h"
+#include "format/content/unwrapping/unwrapping_encoder.h"
 
 namespace obt {
 
@@ -13,6 +13,7 @@ struct EncodedShard {
   EncodedFile file;
   bool is_zstd_stream = false;
   bool has_uncoded_floats = false;  // The zstd stream contains float tensors.
+  PayloadVersion payload_version = 0;
 };
 
 // It may be called once, and rethrows the exceptions of its source and of the sink.
@@ -26,6 +27,7 @@ struct BufferedShard {
 ShardEncoder create_block_encoder(ByteSource source, EncoderOptions options);
 ShardEncoder create_stream_encoder(ByteSource source, int thread_count,
                                    std::uint64_t maximum_bytes = kMaximumPayloadBytes);
+ShardEncoder create_unwrapping_encoder(ByteSource source, UnwrappingOptions options);
 // The coding of a put. `sample` is the first kShardSampleBytes of what `source` will return.
 ShardEncoder select_fast_encoder(ByteView sample, ByteSource source, int thread_count);
 BufferedShard encode_small_shard(ByteView bytes);

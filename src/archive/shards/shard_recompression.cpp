@@ -8,6 +8,7 @@
 #include "archive/shards/shard_payload.h"
 #include "archive/shards/shard_sweep.h"
 #include "format/content/containers/input_stream.h"
+#include "format/content/unwrapping/stream_signatures.h"
 
 namespace obt {
 namespace {
@@ -20,8 +21,8 @@ constexpr double kMaximumRecompressedFraction = 0.99;
 struct PayloadLimitExceeded : std::exception {};
 
 bool can_recompress(const Content& content) {
-  return content.compression != Compression::kNone && content.origin.empty() && !content.base &&
-         content.size_bytes > kMaximumSmallShardBytes &&
+  return (content.compression != Compression::kNone || content.may_be_unwrapped) && content.origin.empty() &&
+         !content.base && content.size_bytes > kMaximumSmallShardBytes &&
          content.payload_bytes >= kMinimumRecompressedPayloadBytes;
 }
 
@@ -44,11 +45,11 @@ class Recompression {
       : store_(store), content_(content), stop_token_(std::move(stop_token)) {}
 
   void try_codings(int thread_count) {
-    if (content_.compression != Compression::kZstd)
-      try_coding(create_stream_encoder(open_file(), thread_count));
-    if (content_.compression != Compression::kZstd || content_.size_bytes <= kMaximumUnsampledBytes ||
-        is_bzip3_useful(InputStream(open_file()).peek_bytes(kTrialBytes)))
-      try_coding(create_block_encoder(open_file(), {BlockMethod::kBzip3, thread_count}));
+    const bool has_streams = !content_.can_be_base &&
+                             has_compressed_stream(InputStream(open_file()).peek_bytes(kShardSampleBytes));
+    const bool is_unwrapped =
+        has_streams && try_coding(create_unwrapping_encoder(open_file(), {thread_count}));
+    if (!is_unwrapped && content_.compression != Compression::kNone) try_byte_codings(thread_count);
     spdlog::debug("event=shard_recompressed sha256={} put_payload_bytes={} payload_bytes={}",
                   format_hex(content_.sha256), content_.payload_bytes, smallest_payload_bytes_);
     // The collector has deleted the shard's content meanwhile, and does not know the new payload.
@@ -56,6 +57,14 @@ class Recompression {
   }
 
  private:
+  void try_byte_codings(int thread_count) {
+    if (content_.compression != Compression::kZstd)
+      try_coding(create_stream_encoder(open_file(), thread_count));
+    if (content_.compression != Compression::kZstd || content_.size_bytes <= kMaximumUnsampledBytes ||
+        is_bzip3_useful(InputStream(open_file()).peek_bytes(kTrialBytes)))
+      try_coding(create_block_encoder(open_file(), {BlockMethod::kBzip3, thread_count}));
+  }
+
   ByteSource open_file() {
     return [this, source = open_shard_file(store_, content_)](MutableByteView bytes) {
       if (stop_token_.stop_requested()) throw Error(ErrorCode::kUnavailable, "the node is stopping");
@@ -80,7 +89,8 @@ class Recompression {
     return encoded;
   }
 
-  void try_coding(const ShardEncoder& encoder) {
+  // Returns whether the result is the smallest so far.
+  bool try_coding(const ShardEncoder& encoder) {
     Content result = content_;
     ShardWriteGuard guard(store_);
     try {
@@ -88,10 +98,11 @@ class Recompression {
                           std::bind_front(&Recompression::encode_smaller_payload, this, std::cref(encoder)),
                           result, guard);
     } catch (const PayloadLimitExceeded&) {
-      return;
+      return false;
     }
     store_.replace_record(format_recompressed_key(result.sha256), encode_record(result));
     smallest_payload_bytes_ = result.payload_bytes;
+    return true;
   }
 
   ObjectStore& store_;
@@ -142,8 +153,9 @@ Content find_recompressed_content(ObjectStore& store, const Content& content) {
 }
 
 // A late request can create the record again after its payload was collected.
-Content select_recompressed_content(ObjectStore& store, const Content& content) {
+Content select_recompressed_content(ObjectStore& store, const Content& content, PayloadVersion node_version) {
   Content result = find_recompressed_content(store, content);
+  if (result.payload_version > node_version) return content;
   const bool is_usable =
       result == content || is_payload_retained(store, result.payload_sha256, load_condemned_keys(store));
   return is_usable ? result : content;

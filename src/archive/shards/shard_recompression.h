@@ -24,7 +24,8 @@ void run_recompression_job(ObjectStore& store, const RecompressionJob& job, int 
                            const std::stop_token& stop_token = {});
 // The same file with the smallest payload that the store has recorded for it.
 Content find_recompressed_content(ObjectStore& store, const Content& content);
-// That result if its payload exists and is not being collected, and otherwise `content`.
-Content select_recompressed_content(ObjectStore& store, const Content& content);
+// That result if a node with node_version decodes it, and its payload exists and is not being collected.
+// Otherwise `content`.
+Content select_recompressed_content(ObjectStore& store, const Content& content, PayloadVersion node_version);
 
 }  // namespace obt

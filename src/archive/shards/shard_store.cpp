@@ -11,11 +11,13 @@
 #include "archive/shards/shard_versions.h"
 #include "format/content/containers/input_stream.h"
 #include "format/content/payload/payload_decoder.h"
+#include "format/content/unwrapping/stream_signatures.h"
 
 namespace obt {
 namespace {
 
 constexpr double kMinimumRecompressibleFraction = 0.05;  // Of a payload of blocks.
+constexpr std::size_t kStreamSampleBytes = 256 * kKibibyte;
 
 std::mutex encoding_mutex;  // A fleet often asks for the same delta at once.
 
@@ -62,14 +64,17 @@ Content load_or_store_delta(ObjectStore& store, const Content& content, const Ba
 void store_derived_records(ObjectStore& store, ShardEntry& entry, EncodedShard encoded) {
   Content& content = entry.content;
   content.can_be_base = !encoded.file.index.empty();
+  content.may_be_unwrapped &= !content.can_be_base;
   if (content.can_be_base) store_checkpoint(store, {content, std::move(encoded.file.index)});
-  if (encoded.is_zstd_stream ||
+  if (encoded.is_zstd_stream || content.may_be_unwrapped ||
       encoded.file.zstd_body_bytes > kMinimumRecompressibleFraction * content.payload_bytes)
     request_recompression(store, content);
 }
 
-Content store_shard(ObjectStore& store, const ShardUpload& upload, const ShardEncoder& encoder) {
-  ShardEntry entry{upload.object, {.is_directory = upload.is_directory}, upload.time};
+Content store_shard(ObjectStore& store, const ShardUpload& upload, const ShardEncoder& encoder,
+                    bool has_streams = false) {
+  ShardEntry entry{
+      upload.object, {.is_directory = upload.is_directory, .may_be_unwrapped = has_streams}, upload.time};
   std::optional<ShardWriteGuard> guard(std::in_place, store);
   std::optional<ShardWriteGuard> checkpoint_guard;
   EncodedShard encoded = store_encoded_shard(store, encoder, entry.content, *guard, upload.thread_count);
@@ -117,9 +122,11 @@ Content put_shard(ObjectStore& store, const ShardUpload& upload) {
       input.peek_bytes(std::min(kShardSampleBytes, upload.size_bytes.value_or(kShardSampleBytes) + 1));
   try {
     if (sample.size() <= kMaximumSmallShardBytes) return store_small_shard(store, upload, sample);
+    const bool has_streams = has_compressed_stream(sample.first(std::min(sample.size(), kStreamSampleBytes)));
     return store_shard(
         store, upload,
-        select_fast_encoder(sample, std::bind_front(&InputStream::read_bytes, &input), upload.thread_count));
+        select_fast_encoder(sample, std::bind_front(&InputStream::read_bytes, &input), upload.thread_count),
+        has_streams);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kNotFound) throw;
     // A put reads only what it has written.
@@ -154,10 +161,12 @@ void read_shard_file(ObjectStore& store, const Content& content, Range range, co
   }
 }
 
-std::optional<Content> find_shard(ObjectStore& store, const std::string& object) {
+std::optional<Content> find_shard(ObjectStore& store, const std::string& object,
+                                  PayloadVersion node_version) {
   if (!is_supply_stream(object)) {
     const auto record = find_shard_entry(store, object);
-    return record ? std::optional(select_recompressed_content(store, record->content)) : std::nullopt;
+    return record ? std::optional(select_recompressed_content(store, record->content, node_version))
+                  : std::nullopt;
   }
   const std::string stream = *Path(object).begin();
   const std::string digest = stream.substr(stream.rfind('-') + 1);

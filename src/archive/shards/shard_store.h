@@ -19,7 +19,8 @@ struct ShardUpload {
 
 // These implement the methods of Archive with the same names.
 Content put_shard(ObjectStore& store, const ShardUpload& upload);
-std::optional<Content> find_shard(ObjectStore& store, const std::string& object);
+std::optional<Content> find_shard(ObjectStore& store, const std::string& object,
+                                  PayloadVersion node_version = kLatestPayloadVersion);
 Content select_delta(ObjectStore& store, const Content& content, const BaseFile& base, int thread_count);
 Fragment read_shard_fragment(ObjectStore& store, const Content& content, const PayloadDescriptor& descriptor,
                              Range range, const std::string& object = "");

@@ -36,13 +36,15 @@ struct NodeSummary {
   // From an orbital node: the stations whose passes its ETAs omit, because they are drained or full.
   std::vector<NodeId> omitted_push_stations;
   std::vector<NodeId> omitted_pull_stations;
+  std::uint32_t payload_version = 0;  // From an orbital node: the highest PayloadVersion that it decodes.
   // The node that received the summary sets the remaining members.
   std::optional<Duration> clock_offset;  // Positive if the clock is ahead of the receiver's.
 
   std::uint64_t get_pinned_bytes() const { return subtract_saturating(used_bytes, evictable_bytes); }
   OBT_FIELDS(node, update_time, plan_version, capacity_bytes, used_bytes, evictable_bytes, push_backlog_bytes,
              pull_backlog_bytes, problems, version, key_id, growth_bytes_per_second, push_totals, is_draining,
-             clock_offset, accepted_key_ids, public_keys_id, omitted_push_stations, omitted_pull_stations)
+             clock_offset, accepted_key_ids, public_keys_id, omitted_push_stations, omitted_pull_stations,
+             payload_version)
 };
 
 }  // namespace obt

@@ -35,6 +35,7 @@ class SourceTracker {
   bool is_in_contact(NodeId orbital_node) const { return contact_expiries_.contains(orbital_node); }
   std::vector<NodeSummary> list_summaries() const { return summaries_.list_summaries(); }
   const NodeSummary* find_summary(NodeId node) const { return summaries_.find_summary(node); }
+  const SummaryTable& get_summaries() const { return summaries_; }
 
   ObserverList<const NodeSummary&> summary_observers;  // An orbital node has reported it.
   ObserverList<NodeId> report_observers;               // An orbital node is in contact.

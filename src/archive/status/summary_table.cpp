@@ -18,6 +18,7 @@ SummaryTable::SummaryTable(const NodeContext& context) : context_(context) {
     const auto summary = decode_stored_value<NodeSummary>(value);
     if (!context_.is_orbital(summary.node) || is_removed_node(context_.cluster.get_node(summary.node)))
       return;
+    payload_versions_[summary.node] = summary.payload_version;
     entries_[summary.node] = {summary,
                               context_.get_time() - (context_.get_wall_time() - summary.update_time)};
   });
@@ -39,6 +40,13 @@ void SummaryTable::put_summary(const NodeSummary& summary) {
   if (!context_.is_orbital(summary.node)) return;
   unsaved_nodes_.insert(summary.node);
   save_timer_.arm_after(kSaveInterval);
+  const std::scoped_lock lock(version_mutex_);
+  payload_versions_[summary.node] = summary.payload_version;
+}
+
+std::uint32_t SummaryTable::get_payload_version(NodeId node) const {
+  const std::scoped_lock lock(version_mutex_);
+  return payload_versions_.contains(node) ? payload_versions_.at(node) : 0;
 }
 
 std::vector<NodeSummary> SummaryTable::list_summaries() const {

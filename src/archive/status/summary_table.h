@@ -2,6 +2,7 @@
 // next one may be hours away.
 #pragma once
 
+#include <mutex>
 #include <set>
 
 #include "archive/status/fleet_records.h"
@@ -18,6 +19,8 @@ class SummaryTable {
   const NodeSummary* find_summary(NodeId node) const {
     return entries_.contains(node) ? &entries_.at(node).summary : nullptr;
   }
+  // 0 until the node has announced another. Only this method is thread-safe.
+  std::uint32_t get_payload_version(NodeId node) const;
 
  private:
   // The monotonic clock keeps ages and offsets right when this node's wall clock steps.
@@ -35,6 +38,8 @@ class SummaryTable {
 
   const NodeContext& context_;
   std::map<NodeId, Entry> entries_;
+  mutable std::mutex version_mutex_;
+  std::map<NodeId, std::uint32_t> payload_versions_;
   std::set<NodeId> unsaved_nodes_;
   Timer save_timer_{context_.loop, [this] { save_summaries(); }};
 };

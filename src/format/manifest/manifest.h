@@ -22,6 +22,11 @@ enum class TransferState {
 enum class InfeasiblePolicy { kQueue, kRefuse, kMaximum = kRefuse };
 enum class Compression { kNone, kZstd, kBlocks, kMaximum = kBlocks };
 
+// The set of block methods that a payload may use, or that a node decodes. Release 0.4.0 has version 0.
+using PayloadVersion = std::uint32_t;
+inline constexpr PayloadVersion kUnwrappingPayloadVersion = 1;
+inline constexpr PayloadVersion kLatestPayloadVersion = kUnwrappingPayloadVersion;
+
 inline constexpr std::array<std::string_view, 2> kDirectionNames = {"push", "pull"};
 inline constexpr std::array<std::string_view, 7> kTransferStateNames = {
     "queued", "active", "failed", "visible", "refused", "abandoned", "recovered"};
@@ -65,13 +70,16 @@ struct Content {
   std::vector<PayloadVariant> alternatives;
   // Of a push: the states of the file's SHA-256 between its slices. They are only a hint; see file_slices.h.
   std::vector<ChainState> slice_states;
+  PayloadVersion payload_version = 0;
+  // Of a shard as it was put: recompression may gain even if the put has found it incompressible.
+  bool may_be_unwrapped = false;
   Bytes unknown_fields;
 
   const std::string& get_origin() const { return origin.empty() ? encoded_origin : origin; }
   bool operator==(const Content&) const = default;
   OBT_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256, segment_bytes,
              verbatim_bytes, base, can_be_base, oldest_base_sequence, origin, encoded_origin, base_origin,
-             alternatives, slice_states)
+             alternatives, slice_states, payload_version, may_be_unwrapped)
   OBT_VERSION_1_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256,
                        segment_bytes)
 };

@@ -121,8 +121,8 @@ class GatewayRole final : public TransferEndpoint {
   DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
   EncodingQueue encoder_;
   PayloadPlanner payloads_;
-  ShardServer shards_;
   SourceTracker sources_;
+  ShardServer shards_;
   CommandLog command_log_;
   DecommissionList decommissions_;
   FailureDetector failures_{

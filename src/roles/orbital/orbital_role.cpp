@@ -149,6 +149,7 @@ std::vector<NodeSummary> OrbitalRole::list_summaries() const {
   summary.pull_backlog_bytes = schedule_.get_backlog_bytes(Direction::kPull);
   summary.omitted_push_stations = schedule_.list_rejecting_stations(Direction::kPush);
   summary.omitted_pull_stations = schedule_.list_rejecting_stations(Direction::kPull);
+  summary.payload_version = kLatestPayloadVersion;
   return {summary};
 }
 

@@ -5,6 +5,7 @@
 #include "format/content/fixture_files.h"
 #include "format/content/memory_codec.h"
 #include "format/content/synthetic_tensors.h"
+#include "format/content/unwrapping_support.h"
 
 namespace obt {
 namespace {
@@ -32,7 +33,9 @@ std::set<BlockMethod> check_stored_payload(const Path& name, const Bytes& file, 
                                            EncoderOptions options = {}) {
   if (std::getenv("OBT_WRITE_FIXTURES") && !std::filesystem::exists(kFixtureDirectory / name)) {
     if (!base.empty()) options.base = create_memory_base(base);
-    std::ofstream(kFixtureDirectory / name) << as_text(encode_in_memory(file, options).bytes);
+    const bool is_unwrapped = options.other_method == BlockMethod::kUnwrapped;
+    std::ofstream(kFixtureDirectory / name)
+        << as_text((is_unwrapped ? unwrap_in_memory(file) : encode_in_memory(file, options)).bytes);
   }
   const Bytes payload = read_fixture(name);
   EXPECT_TRUE(decode_in_memory({payload, {file.size()}}, base) == file) << name;
@@ -51,6 +54,8 @@ TEST(PayloadFormatTest, DecodesStoredPayloadsOfEveryMethod) {
                                      read_fixture("step-1/model.safetensors")));
   methods.merge(
       check_stored_payload("low-rank.payload", create_large_checkpoint(1), create_large_checkpoint(0)));
+  methods.merge(
+      check_stored_payload("unwrapped.payload", pack_fixture("shards"), {}, {BlockMethod::kUnwrapped}));
   EXPECT_THAT(methods, testing::SizeIs(static_cast<int>(BlockMethod::kMaximum) + 1));
 }
 

@@ -57,6 +57,7 @@ class BitWriter {
     write_bits((2 * get_low_bits(sum, suffix_bits) + 1) << (suffix_bits - order),
                2 * suffix_bits + 1 - order);
   }
+  std::size_t get_bit_count() const { return position_; }
   Bytes take_bytes() {  // Pads the last byte with zeros.
     bytes_.resize((position_ + 7) / 8);
     return std::move(bytes_);
@@ -88,6 +89,12 @@ class BitReader {
     if (value > maximum) reject_code(value, maximum);
     return value;
   }
+  std::uint32_t peek_bits(int bit_count) const { return get_low_bits(peek_word(), bit_count); }
+  void skip_bits(std::size_t bit_count) {
+    position_ += bit_count;
+    if (position_ > 8 * bytes_.size()) reject_code(position_, 8 * bytes_.size());
+  }
+  std::size_t get_bit_position() const { return position_; }
   ByteView get_remaining_bytes() const { return bytes_.subspan((position_ + 7) / 8); }
 
  private:
@@ -102,10 +109,6 @@ class BitReader {
     std::array<std::uint8_t, sizeof(std::uint64_t)> padded{};
     std::ranges::copy(unread, padded.begin());
     return std::bit_cast<std::uint64_t>(padded) >> position_ % 8;
-  }
-  void skip_bits(int bit_count) {
-    position_ += bit_count;
-    if (position_ > 8 * bytes_.size()) reject_code(position_, 8 * bytes_.size());
   }
 
   ByteView bytes_;

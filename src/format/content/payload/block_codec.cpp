@@ -5,6 +5,7 @@
 #include "format/content/floats/float_codec.h"
 #include "format/content/floats/master_codec.h"
 #include "format/content/payload/byte_codecs.h"
+#include "format/content/unwrapping/unwrapped_block.h"
 
 namespace obt {
 namespace {
@@ -120,10 +121,11 @@ void copy_whole_block(ByteView source, DecodingOutput& output) {
 
 // These methods decode a whole block at once. The others work in tiles.
 bool is_byte_method(BlockMethod method) {
-  return method == BlockMethod::kZstd || method == BlockMethod::kBzip3;
+  return method == BlockMethod::kZstd || method == BlockMethod::kBzip3 || method == BlockMethod::kUnwrapped;
 }
 
 void decompress_bytes(BlockMethod method, ByteView body, MutableByteView output) {
+  if (method == BlockMethod::kUnwrapped) return decode_unwrapped_body(body, output);
   method == BlockMethod::kZstd ? decompress_zstd(body, output) : decompress_bzip3(body, output);
 }
 
@@ -135,7 +137,8 @@ void decode_body(BlockMethod method, ByteView body, const BlockReferences& refer
     case BlockMethod::kRaw:
       return copy_whole_block(body, output);
     case BlockMethod::kZstd:
-    case BlockMethod::kBzip3: {
+    case BlockMethod::kBzip3:
+    case BlockMethod::kUnwrapped: {
       const Buffer decoded = Buffer::allocate(output.get_block().size());
       decompress_bytes(method, body, decoded.get_view());
       return copy_whole_block(decoded.get_view(), output);

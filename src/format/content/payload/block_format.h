@@ -20,13 +20,16 @@ enum class BlockMethod {
   kTwinCopy,
   kWeightsFromTwin,
   kMasterFromTwin,
-  kMaximum = kMasterFromTwin
+  kUnwrapped,
+  kMaximum = kUnwrapped
 };
 
 constexpr bool uses_base(BlockMethod method) {
   return method == BlockMethod::kBaseCopy || method == BlockMethod::kBaseDifference;
 }
-constexpr bool uses_twin(BlockMethod method) { return method >= BlockMethod::kTwinCopy; }
+constexpr bool uses_twin(BlockMethod method) {
+  return method >= BlockMethod::kTwinCopy && method <= BlockMethod::kMasterFromTwin;
+}
 
 struct BlockHeader {
   BlockMethod method = BlockMethod::kRaw;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/shards/shard_recompression.h"
+#include "archive/shards/shard_store.h"
 #include "roles/common/transfer_factory.h"
 
 namespace obt {
@@ -43,13 +44,14 @@ std::optional<PlannedPull> find_planned_pull(const IssuedTicket& ticket) {
 }  // namespace
 
 ShardServer::ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive,
-                         Catalog& catalog, PayloadPlanner& payloads)
+                         Catalog& catalog, PayloadPlanner& payloads, const SummaryTable& summaries)
     : context_(context),
       ledger_(ledger),
       replies_(replies),
       archive_(archive),
       catalog_(catalog),
-      payloads_(payloads) {
+      payloads_(payloads),
+      summaries_(summaries) {
   ledger_.subscribe({EntryEvent::kManifestChanged},
                     std::bind_front(&ShardServer::handle_manifest_change, this));
   payloads_.encoding_observers.add_observer(std::bind_front(&ShardServer::start_lookup, this));
@@ -97,11 +99,17 @@ void ShardServer::mark_provisional_tickets(std::span<IssuedTicket* const> ticket
     jobs.emplace_back([this, ticket] {
       ticket->is_provisional = has_recompression_job(get_object_store(), *ticket->content);
       // The job may have ended since the lookup.
-      if (!ticket->is_provisional && ticket->content->compression == Compression::kZstd)
-        ticket->content = select_recompressed_content(get_object_store(), *ticket->content);
+      if (!ticket->is_provisional &&
+          (ticket->content->compression == Compression::kZstd || ticket->content->may_be_unwrapped))
+        select_smallest_payload(*ticket);
     });
   }
   get_object_store().run_jobs(jobs);
+}
+
+void ShardServer::select_smallest_payload(IssuedTicket& ticket) const {
+  ticket.content = select_recompressed_content(get_object_store(), *ticket.content,
+                                               summaries_.get_payload_version(ticket.request.orbital_node));
 }
 
 void ShardServer::claim_restored_files(std::span<IssuedTicket> tickets, RestoreClaim claim) const {
@@ -129,7 +137,7 @@ std::optional<Content> ShardServer::find_content(const Manifest& request) const 
   try {
     if (const std::optional<RestorePath> path = parse_restore_path(request.name))
       return find_published_push(get_published_files(), *path);
-    return archive_.find_shard(request.name);
+    return find_shard(get_object_store(), request.name, summaries_.get_payload_version(request.orbital_node));
   } catch (const Error& error) {
     if (!is_shard_lost(error)) throw;
     spdlog::debug("event=shard_lookup_failed id={} error={}", to_string(request.id), error.what());

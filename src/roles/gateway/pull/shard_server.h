@@ -4,6 +4,7 @@
 #include "archive/files/restore_claims.h"
 #include "archive/publication/archive.h"
 #include "archive/shards/object_fragment_reader.h"
+#include "archive/status/summary_table.h"
 #include "base/core/retried_job.h"
 #include "base/core/round_robin_set.h"
 #include "roles/common/pull/reply_table.h"
@@ -18,7 +19,7 @@ class ShardServer {
   using ReadCallback = std::function<void(std::optional<Fragment>)>;
 
   ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive, Catalog& catalog,
-              PayloadPlanner& payloads);
+              PayloadPlanner& payloads, const SummaryTable& summaries);
 
   // Sets the content and payload_plan of the tickets without content, if their objects exist. Blocks, and is
   // thread-safe.
@@ -27,6 +28,8 @@ class ShardServer {
                      const std::string& node_name) const;  // Of their content.
   // Marks the tickets whose shards await recompression. Blocks, and is thread-safe.
   void mark_provisional_tickets(std::span<IssuedTicket* const> tickets) const;
+  // Gives the ticket its shard's smallest payload that its node decodes. Blocks, and is thread-safe.
+  void select_smallest_payload(IssuedTicket& ticket) const;
   // Claims the visible pushes that the tickets restore, and resets the content of those that were deleted
   // first. `claim` says where the tickets are logged. Blocks, and is thread-safe.
   void claim_restored_files(std::span<IssuedTicket> tickets, RestoreClaim claim) const;
@@ -100,6 +103,7 @@ class ShardServer {
   Archive& archive_;
   Catalog& catalog_;
   PayloadPlanner& payloads_;
+  const SummaryTable& summaries_;
   EntryTable<std::shared_ptr<ObjectFragmentReader>> push_readers_{ledger_};
   EntryTable<DeviceError> device_errors_{ledger_};
   EntryTable<ReadFailure> read_failures_{ledger_};

@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "archive/shards/shard_recompression.h"
 #include "base/config/removed_node.h"
 #include "custody/ledger/bundle_receiver.h"
 #include "roles/gateway/pull/key_recovery.h"
@@ -419,8 +418,7 @@ void TicketIssuer::complete_record(PullRecord& record) const {
   std::vector<BlockingJob> jobs;
   for (IssuedTicket& ticket : record.final_tickets) {
     if (ticket.content && !ticket.request.content)
-      jobs.emplace_back(
-          [&] { ticket.content = select_recompressed_content(shards_.get_object_store(), *ticket.content); });
+      jobs.emplace_back([&] { shards_.select_smallest_payload(ticket); });
   }
   shards_.get_object_store().run_jobs(jobs);
   shards_.look_up_contents(record.final_tickets, node_config_.name);
