@@ -84,12 +84,12 @@ test-asan: asan
 tsan:
 	@scripts/install-packages build test sanitizers
 	$(CONFIGURE_CLANG) -B build-tsan -DCMAKE_CXX_FLAGS="$(SANITIZER_FLAGS) -fsanitize=thread"
-	cmake --build build-tsan --parallel $(JOBS) --target obt platform_test store_test status_test
+	cmake --build build-tsan --parallel $(JOBS) --target obt platform_test store_test status_test link_test
 
 # Most unit tests run in virtual time on one thread, so this runs the others, and real nodes.
 test-tsan: export TSAN_OPTIONS := suppressions=$(CURDIR)/tests/tsan_suppressions.txt
 test-tsan: tsan
-	$(CTEST) --test-dir build-tsan --tests-regex 'SystemEventLoop|WorkerPool|CustodyStoreTest|Catalog'
+	$(CTEST) --test-dir build-tsan --tests-regex 'SystemEventLoop|SocketThreads|WorkerPool|CustodyStoreTest|Catalog'
 	OBT_BINARY=$(CURDIR)/build-tsan/obt TSAN_OPTIONS="$$TSAN_OPTIONS log_path=$(CURDIR)/build-tsan/race" \
 	  $(PYTEST) tests/system/test_push.py tests/system/test_client_commands.py tests/system/test_serve.py \
 	    tests/system/test_http_api.py -k 'not test_memory_'

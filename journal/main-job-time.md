@@ -2,5 +2,63 @@
 
 ## Questions for separate machines
 
-1. How long does one checkpoint of 40 GB take at true rates, and in which phase? No run has used that size: its copies need about 120 GB, more than our one machine has free.
-2. With 48 satellites and 12 stations that are all busy at 1,200 Mbit/s, the archive gets 20 Gbit/s of file bytes. Does the ground keep up, and what makes the last files last?
+1. How long does one large checkpoint take at true rates, and in which phase? No run had used more than 4 GB. The copies of 40 GB need about 120 GB, more than our one machine has free.
+2. With 48 satellites and 12 stations that are all busy, does the ground keep up, and what makes the last files last?
+
+## Method
+
+Each node has its own virtual machine, on shared hosts, joined by user-space tunnels. The store is MinIO without parity. The scripts are in `benchmarks/fleet/`:
+`configure_fleet.py --slot S --mtu 9000 --orbital-storage 24GB`, `run_host.py`, `record_usage.py`, `push_checkpoint.py` and `summarize_phases.py`.
+All satellites push at time 0, from a pipe. Each then gets two consecutive passes over different stations, with 3 to 8% loss. The checkpoints are synthetic weights and optimizer state, of ratio 1.46.
+
+**These are not the full size.** A machine has 25.5 GB of free disk, and the payload of 40 GB has 27.4. So one checkpoint has 32 GB, and those of the fleet 12 GB. No base fits.
+
+**The limit** is an ideal sender on the same passes: the payload at rate x (1 - loss), without headers, encoding time or ground network. Each table is one run. Processors differ by up to a factor of 2 between machines.
+
+## Before the speed work (c632f83c)
+
+| | One satellite: 32 GB at 1,200 Mbit/s | 48 x 12 x 12: 12 GB each at 600 Mbit/s |
+|---|---|---|
+| Machines, with their cores | Satellite 4; 2 stations 4; gateway 8; 4 stores 2 | Satellites and stations 4; gateways 8; 48 stores 2 or 4 |
+| The job, and its limit | **321 s** against 247: 1.3 times | **Unfinished at 628 s**, against 608. Six of 48 files were visible at 595 s. |
+| Accepted: half; 90%; last | 141 s | 58; 112; 161 s |
+| Last byte on the ground: half; 90%; last | 305 s | Only 12 got there, within 1 to 17 s of their limit. The limit is 335; 607; 608 s. |
+| Last byte to visible | 16 s | 12 s for the one whose satellite heard of it. At least three that were whole by 350 s still waited at 595 s. |
+| A push's time: encoding; waiting for a pass; sending; waiting for the publication | 141; 4; 159; 16 s | 68; 331; 129; 92 s on average, to the end of the record |
+| Satellites: cores busy; disk busy; CPU s/GB of `serve` and `push` | 37%; 9%; 9.6 | 11%; 5%; 12.0 |
+| Stations | 9%; 4%; 2.2 | 24%; 18%; 4.1 |
+| Gateways | 10%; 12%; 3.1 | Lost: their records exceeded the size that could be fetched |
+| Stores | 19%; 5%; 6.5 | 40%; 15%; 31. The hosts withheld another 16% of their cores, and 49% of the worst one's. |
+| Why the last were last | The push ended 51 s into the first pass. | Waiting for the store, and for a third pass; see below |
+| Checked | The archived bytes equal the generator's. | Not checked |
+
+With the brief's passes, the wait for one is 39 to 56 minutes without crosslinks, which dwarfs all of this ([crosslink-forwarding.md](crosslink-forwarding.md)). With crosslinks the wait is about 8 minutes, and
+the three minutes of encoding 40 GB become the second largest part. Nothing of a file is sent until all of it is accepted.
+
+### The ground collapses when the store is the bottleneck
+
+| Seconds | Satellites send | Stations receive | The store writes |
+|---|---|---|---|
+| 76 to 212 | 5.8 | 5.7 | 7.8 |
+| 212 to 348 | 5.4 | **10.5** | 8.7 |
+| 348 to 484 | 4.0 | 5.9 | 7.7 |
+| 484 to 620 | **2.1** | 2.2 | 7.9 |
+
+Rates are in Gbit/s. The store took about 8 of the 9.7 that the plan offers, so a graceful system would be a fifth late. Instead it wrote 540 GB to make 72 GB visible.
+
+- The tunnels lost 20 to 70% of some passes' packets, so most files needed a third pass, a whole round later. Their partial payloads filled the gateways, which spilled to the store.
+- Each gateway then had 250 to 400 connections to the store, and a PUT of one byte took 0.04 to 6 s. The log records of whole files timed out behind the bulk.
+- A slow spill counts as a dead disk, so all 12 gateways listed `disk_unwritable`. Stations then copied their data to each other, which is the 10.5 above, and were full 200 s later.
+
+### Other finds
+
+| Find | Cause |
+|---|---|
+| A push of 32 GB was refused on a disk that had room for its payload. | The optional copy for a base had taken 15 GB, and was not given up. |
+| Seven of 12 simultaneous `obt archive format` commands failed, and called the store unsafe. | They shared one probe key. |
+| A gateway without an archive id logged 25 warnings a second. | One for each retry of each satellite |
+
+### Wrong guesses
+
+- I expected 1,200 Mbit/s to fit through the tunnels, because it did for one satellite. With 120 machines, 9 of 12 passes lost 20 to 70% of their packets. Hence 600.
+- Two fleet runs were void by my own errors: the simultaneous formats, and pushes that started before their nodes listened.
