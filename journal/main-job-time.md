@@ -23,7 +23,7 @@ All satellites push at time 0, from a pipe. Each then gets two consecutive passe
 | The job, and its limit | **321 s** against 247: 1.3 times | **Unfinished at 628 s**, against 608. Six of 48 files were visible at 595 s. |
 | Accepted: half; 90%; last | 141 s | 58; 112; 161 s |
 | Last byte on the ground: half; 90%; last | 305 s | Only 12 got there, within 1 to 17 s of their limit. The limit is 335; 607; 608 s. |
-| Last byte to visible | 16 s | 12 s for the one whose satellite heard of it. At least three that were whole by 350 s still waited at 595 s. |
+| Last byte to visible | 16 s | 12 s for the one whose satellite heard of it. Six that were whole by 350 s still waited at 595 s. |
 | A push's time: encoding; waiting for a pass; sending; waiting for the publication | 141; 4; 159; 16 s | 68; 331; 129; 92 s on average, to the end of the record |
 | Satellites: cores busy; disk busy; CPU s/GB of `serve` and `push` | 37%; 9%; 9.6 | 11%; 5%; 12.0 |
 | Stations | 9%; 4%; 2.2 | 24%; 18%; 4.1 |
@@ -46,7 +46,7 @@ the three minutes of encoding 40 GB become the second largest part. Nothing of a
 
 Rates are in Gbit/s. The store took about 8 of the 9.7 that the plan offers, so a graceful system would be a fifth late. Instead it wrote 540 GB to make 72 GB visible.
 
-- The tunnels lost 20 to 70% of some passes' packets, so most files needed a third pass, a whole round later. Their partial payloads filled the gateways, which spilled to the store.
+- The passes had 10% of slack. The tunnels' packet loss took more than that from 4 of the first 12, and from 7 of 12 once the stations were copying. Such a file needs a third pass, a whole round later. Partial payloads filled the gateways, which spilled to the store.
 - Each gateway then had 250 to 400 connections to the store, and a PUT of one byte took 0.04 to 6 s. The log records of whole files timed out behind the bulk.
 - A slow spill counts as a dead disk, so all 12 gateways listed `disk_unwritable`. Stations then copied their data to each other, which is the 10.5 above, and were full 200 s later.
 
@@ -60,5 +60,5 @@ Rates are in Gbit/s. The store took about 8 of the 9.7 that the plan offers, so 
 
 ### Wrong guesses
 
-- I expected 1,200 Mbit/s to fit through the tunnels, because it did for one satellite. With 120 machines, 9 of 12 passes lost 20 to 70% of their packets. Hence 600.
+- I expected 1,200 Mbit/s to fit through the tunnels, because it did for one satellite. With 120 machines, 9 of 12 passes lost 20 to 70% of their capacity. Hence 600.
 - Two fleet runs were void by my own errors: the simultaneous formats, and pushes that started before their nodes listened.
