@@ -256,9 +256,28 @@ paths:
         "200":
           description: >-
             `file_count`, their `size_bytes`, the first 10,000 `files`, and the cutoff `published_before`. `damaged_count` files stay but do
-            not count toward `keep`; `damaged_files` has the `id`, `path` and `reason` of the first 10,000. An archive node hashes a kept file
+            not count toward `keep`; `damaged_files` has the `id`, `path` and `reason` of the first 10,000. An archive node may hash a kept file
             of each stream before it deletes from it, and stops if the client disconnects, so set no short timeout.
         default: *error
+  /v1/retention:
+    get:
+      summary: The archive's standing retention rules.
+      responses: {"200": {description: "`rules`, each with `node` and `stream` (null for all), `keep`, `older_than_s` and `is_suspended`."}, default: *error}
+    post:
+      summary: Create or replace the rule of these streams. It needs `keep`, `older_than` or both, as in /v1/prune.
+      parameters:
+        - $ref: "#/components/parameters/node_filter"
+        - $ref: "#/components/parameters/stream_filter"
+        - {name: keep, in: query, schema: {type: integer, default: 1}}
+        - {name: older_than, in: query, schema: {type: string, example: 30d}}
+      responses: {"200": {description: The rule.}, default: *error}
+  /v1/retention/remove:
+    post:
+      summary: Remove the rule that has exactly this `node` and `stream`.
+      parameters:
+        - $ref: "#/components/parameters/node_filter"
+        - $ref: "#/components/parameters/stream_filter"
+      responses: {"200": {description: The removed rule.}, default: *error}
   /v1/archive/accept:
     post:
       summary: Continue an archive that has lost records, in a new epoch for the whole fleet.

@@ -292,6 +292,7 @@ HttpResponse prune_files(const ApiCall& call) {
   std::uint64_t file_count = 0;
   std::uint64_t size_bytes = 0;
   DeferredError deletion_error;
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): it changes and moves the files.
   const auto delete_batch = [&](std::vector<TransferStatus> files) {
     require_connection(call);
     call.node.get_catalog().check_rebuild_count(rebuild_count);
@@ -318,9 +319,10 @@ HttpResponse prune_files(const ApiCall& call) {
   if (selects_vanished) {
     published_files.visit_vanished_files(query, delete_batch);
   } else {
-    visit_expired_files(
-        published_files, query, rule, delete_batch,
-        {.check_cancellation = [&] { require_connection(call); }, .report_damage = report_damage});
+    visit_expired_files(published_files, query, rule, delete_batch,
+                        {.check_cancellation = [&] { require_connection(call); },
+                         .report_damage = report_damage,
+                         .thread_count = kRetentionThreadCount});
   }
   deletion_error.throw_if_set();
   call.node.get_catalog().check_rebuild_count(rebuild_count);

@@ -105,6 +105,11 @@ HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& fi
 HttpResponse prune_files(const ApiCall& call);
 HttpResponse accept_store(const ApiCall& call);
 
+// retention_handlers.cpp
+HttpResponse list_retention_policies(const ApiCall& call);
+HttpResponse set_retention_policy(const ApiCall& call);
+HttpResponse remove_retention_policy(const ApiCall& call);
+
 // monitoring_handlers.cpp
 FleetView collect_fleet_view(const ApiCall& call);
 Overview collect_overview(const ApiCall& call);

@@ -100,3 +100,22 @@ def test_backup_keeps_a_deleted_file_while_it_is_back_in_the_store(cluster, tmp_
     cluster.run_command("archive-1", "rm", transfer["id"])
     copy_archive(cluster, backup)
     assert list_names(backup) == []
+
+
+@pytest.mark.parametrize("options", [(), ("--scrub",)])
+def test_backup_keeps_pruned_files_whose_successor_has_vanished(cluster, tmp_path, options):
+    for stream in ("s", "other"):
+        cluster.publish_file("a" if stream == "s" else "x", stream)
+    backup = tmp_path / "backup"
+    copy_archive(cluster, backup)
+    cluster.publish_file("b")
+    cluster.run_command("archive-1", "prune", "--keep", 1)
+    remove_path(cluster.store / "objects/sat-01/s")
+    cluster.run_command("archive-1", "prune", "--vanished")
+    cluster.run_command("archive-1", "rm", "sat-01/other/1")  # That must not wait for the first stream.
+    for _ in range(2):
+        copy_archive(cluster, backup, *options)
+        assert list_names(backup) == ["a"]
+    cluster.publish_file("c")
+    copy_archive(cluster, backup, *options)
+    assert list_names(backup) == ["c"]

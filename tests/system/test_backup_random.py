@@ -6,7 +6,7 @@ import time
 
 import pytest
 from archive_cluster import ArchiveCluster, remove_path
-from backup_support import flip_bit, read_files
+from backup_support import copy_archive, flip_bit, read_files
 from lab_support import start_obt
 
 NODE = "sat-Björk 2"
@@ -25,6 +25,7 @@ class History:
         self.contents = {}
         self.versions = set()  # Each selector and content that has ever existed.
         self.damaged_selectors = set()
+        self.copy_options = []  # Only a scrub finds damage in the backup.
         self.undeleted_files = {}  # The bytes of each push that no `rm` or retention rule has selected.
 
     def write_source(self):
@@ -82,6 +83,8 @@ class History:
         self.damaged_selectors.add(selector)
         stream, sequence = selector.rsplit("/", 1)
         store = self.random.choice(stores)
+        if store == self.backup:
+            self.copy_options = ["--scrub"]
         (path,) = (store / "objects" / stream / sequence.zfill(8)).iterdir()
         self.random.choice(faults)(path)
 
@@ -96,9 +99,8 @@ class History:
         ]
 
     def start_copy(self):
-        return start_obt(
-            "archive", "copy", self.backup, "--cluster", self.cluster.cluster_file, stdout=subprocess.DEVNULL
-        )
+        options = ("--cluster", self.cluster.cluster_file, *self.copy_options)
+        return start_obt("archive", "copy", self.backup, *options, stdout=subprocess.DEVNULL)
 
 
 def read_restored_contents(history, directory):
@@ -151,6 +153,7 @@ def test_each_successful_backup_restores(tmp_path, seed):
                 lasting_selectors &= history.contents.keys()
                 current_versions |= history.contents.items()
             assert copy.wait() == 0
+            history.copy_options = []
             restored = read_restored_contents(history, tmp_path / f"restore-{round_index}")
             assert lasting_selectors <= restored.keys()
             for selector, content in restored.items():
@@ -161,6 +164,9 @@ def test_each_successful_backup_restores(tmp_path, seed):
                 assert any(selector.startswith(f"{NODE}/{stream}/") for selector in restored)
             assert history.start_copy().wait() == 0
             assert history.list_destroyed_files() == []
+            if round_index % 3 == 2:  # The incremental copies have left nothing for a scrub to do.
+                result = copy_archive(cluster, history.backup, "--scrub")
+                assert result["removed_count"] == 0
             history.damage_file([cluster.store, history.backup], [flip_bit, remove_path])
             if round_index % 2:
                 history.damage_file([cluster.store], [remove_path])

@@ -134,9 +134,9 @@ def test_commit_is_rebuilt_or_repaired(cluster, backup, tmp_path, damage):
     assert (tmp_path / "restored" / commit).read_bytes() == expected_content
     assert list_names(tmp_path / "restored") == ["a", "b", "c"]
 
-    copy_archive(cluster, backup)
+    copy_archive(cluster, backup, "--scrub")
     damage(cluster.store / commit)
-    copy_archive(cluster, backup)
+    copy_archive(cluster, backup, "--scrub")
     assert (backup / commit).read_bytes() == expected_content
 
 
@@ -149,7 +149,7 @@ def test_damaged_and_partial_copies_are_repaired(cluster, backup, tmp_path):
     flip_bit(get_file_path(backup, "a"))
     (get_file_path(backup, "tree") / "second").unlink()
     write_random_file(backup / "staging/copy+0-1/interrupted")
-    assert copy_archive(cluster, backup)["copied_count"] == 2
+    assert copy_archive(cluster, backup, "--scrub")["copied_count"] == 2
     assert read_files(backup) == read_files(cluster.store)
     assert not list((backup / "staging").iterdir())
 
@@ -159,7 +159,7 @@ def test_copy_that_is_damaged_on_both_sides_is_kept_and_named(cluster, backup):
     copy_archive(cluster, backup)
     get_file_path(backup, "a").write_text("partial")
     flip_bit(get_file_path(cluster.store, "a"))
-    assert "00000001/a is corrupt" in copy_archive(cluster, backup, expected_status=1)["errors"][0]
+    assert "00000001/a is corrupt" in copy_archive(cluster, backup, "--scrub", expected_status=1)["errors"][0]
     assert get_file_path(backup, "a").read_text() == "partial"
 
 
@@ -302,7 +302,7 @@ def test_tar_that_cannot_be_unpacked_is_copied_as_a_file(source, backup, tmp_pat
     assert (
         hash_file(get_file_path(backup, "tree")) == source.run_json("archive-1", "ls")["files"][0]["sha256"]
     )
-    assert copy_archive(source, backup)["copied_count"] == 0
+    assert copy_archive(source, backup, "--scrub")["copied_count"] == 0
 
 
 def test_verify_skips_a_file_that_is_deleted_during_its_read(minio, source):

@@ -35,14 +35,15 @@ def test_backup_follows_replacements_and_deletions(cluster, tmp_path):
 
 
 @on_directory_store
+@pytest.mark.parametrize("options", [(), ("--scrub",)])
 @pytest.mark.parametrize("pattern", ["versions/*/*.put", "versions", "copies", "data"])
-def test_vanished_shards_stay_in_the_backup(cluster, tmp_path, pattern):
+def test_vanished_shards_stay_in_the_backup(cluster, tmp_path, pattern, options):
     expected_shards = put_both_sizes(cluster)
     copy_archive(cluster, tmp_path / "backup")
     for path in list(cluster.store.glob(f"shards/{pattern}")):
         remove_path(path)
     expected_shards["other"] = put_shard(cluster, "other")
-    copy_archive(cluster, tmp_path / "backup")
+    copy_archive(cluster, tmp_path / "backup", *options)
     restore_on_empty_gateway(cluster, tmp_path / "backup")
     assert read_shards(cluster) == expected_shards
 
@@ -57,11 +58,11 @@ def test_damage_is_repaired_in_the_backup_and_never_copied_to_it(cluster, tmp_pa
     expected_tree = read_tree(backup / "shards")
     for path in backup.glob(f"shards/{pattern}"):
         flip_bit(path)
-    copy_archive(cluster, backup)
+    copy_archive(cluster, backup, "--scrub")
     assert read_tree(backup / "shards") == expected_tree
     for path in cluster.store.glob(f"shards/{pattern}"):
         flip_bit(path)
-    copy_archive(cluster, backup, expected_status=int(pattern.endswith(".put")))
+    copy_archive(cluster, backup, "--scrub", expected_status=int(pattern.endswith(".put")))
     assert read_tree(backup / "shards") == expected_tree
     errors = copy_archive(cluster, tmp_path / "other", expected_status=1)["errors"]
     assert str(path.relative_to(cluster.store)) in " ".join(errors)
@@ -76,7 +77,7 @@ def test_rm_settles_a_damaged_name_record(cluster, tmp_path, has_intent):
     copy_archive(cluster, backup)
     for suffix in [".put"] if has_intent else [".put", ".intent"]:
         flip_bit(*list_version_records(cluster.store, "set/damaged", suffix))
-    (error,) = copy_archive(cluster, backup, expected_status=1)["errors"]
+    (error,) = copy_archive(cluster, backup, "--scrub", expected_status=1)["errors"]
     assert f"`obt rm shards/{'set/damaged' if has_intent else 'NAME'}`" in error
     cluster.run_command("archive-1", "rm", "shards/set/damaged")
     assert read_shards(cluster) == expected_shards

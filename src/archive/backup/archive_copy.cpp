@@ -36,9 +36,9 @@ void check_destination(ObjectStore& destination, const ArchiveIds& ids) {
   if (is_claimed(destination, ids)) return;
   KeyList keys;
   for (const char* key : {kObjectsKey, kRecoveredKey, "shards"})
-    std::ranges::move(list_keys(destination, key, 1), std::back_inserter(keys));
+    std::ranges::move(destination.list_descendants(key, 1), std::back_inserter(keys));
   for (const char* key : kTransferStateKeys)
-    std::ranges::move(list_keys(destination, key, 1), std::back_inserter(keys));
+    std::ranges::move(destination.list_descendants(key, 1), std::back_inserter(keys));
   if (keys.empty()) return;
   throw Error(ErrorCode::kAlreadyExists,
               "{} exists, but the destination is no archive: copy to an empty store",
@@ -78,11 +78,9 @@ bool has_lost_staging(ObjectStore& destination, std::optional<Bytes>& last_disca
 // A file that cannot be read may have been deleted meanwhile in favor of a newer one, and a listing may miss
 // a record that is being created. So the logs are read again after each pass with a new error.
 void copy_files(StoreCopier& copier, LogCopy& logs, ArchiveFileCopy& files) {
-  files.list_unlogged_files(logs.get_contents());
-  logs.read_new_records();  // They describe the listed files that are new.
   std::set<std::string> failed_keys;
   for (int pass_count = 1;; ++pass_count) {
-    CopyErrors errors = files.copy_new_files(logs.get_contents());
+    CopyErrors errors = files.copy_new_files();
     errors.insert(logs.get_contents().errors.begin(), logs.get_contents().errors.end());
     const std::size_t known_count = failed_keys.size();
     std::ranges::copy(std::views::keys(errors), std::inserter(failed_keys, failed_keys.end()));
@@ -103,23 +101,54 @@ void copy_identity(StoreCopier& copier, const ArchiveIds& ids) {
   destination.remove_record(kFirstCopyKey);
 }
 
-void copy_contents(StoreCopier& copier, LogCopy& logs, const ArchiveIds& ids) {
-  ArchiveFileCopy files(copier, std::bind_front(remove_collected_bases, std::ref(copier)));
+// A cursor of another source says nothing about this one's files without records.
+std::optional<CopyCursor> load_cursor(ObjectStore& source, ObjectStore& destination) {
+  std::optional<CopyCursor> cursor = load_intact_record<CopyCursor>(destination, kCopyCursorKey);
+  return cursor && cursor->source_location == source.format_location(kIdentityKey) ? cursor : std::nullopt;
+}
+
+// Returns the cursor for the next copy, or nullopt if it has to repeat this one.
+std::optional<CopyCursor> copy_contents(StoreCopier& copier, const CopyCursor& cursor, LogCopy& logs) {
+  CopyCursor next_cursor{cursor.source_location};
+  const LogContents& contents = logs.get_contents();
+  ArchiveFileCopy files(copier, cursor, logs.get_contents(),
+                        std::bind_front(remove_collected_bases, std::ref(copier)));
+  if (cursor.log_ends.empty()) {
+    files.list_unlogged_files();
+    logs.read_new_records();  // They describe the listed files that are new.
+  }
   copy_files(copier, logs, files);
-  copy_transfer_state(copier, logs.get_contents(), files);
+  const std::size_t file_error_count = copier.get_error_count();
+  copy_transfer_state(copier, contents, files, next_cursor);
   copy_shards(copier);
-  const std::uint64_t end_deletion_index = files.find_unsafe_deletion(logs.get_contents());
-  logs.write_records(end_deletion_index);
+  const std::uint64_t end_deletion_index = files.find_unsafe_deletion();
+  logs.write_remaining_records(end_deletion_index);
   files.remove_deleted_files(end_deletion_index);
-  files.record_complete_streams(logs.get_contents());
-  remove_obsolete_state(copier, logs.get_contents(), files);
-  copy_identity(copier, ids);
+  files.record_complete_streams();
+  remove_obsolete_state(copier, contents, files, next_cursor);
+  logs.save_log_ends(end_deletion_index, next_cursor);
+  // A copy finds other objects that the destination lacks without a cursor, but not those that are damaged.
+  const bool has_unnamed_damage = !copier.trusts_destination() && copier.get_error_count() > file_error_count;
+  if (!contents.errors.empty() || !logs.is_cursor_sufficient() || has_unnamed_damage ||
+      !files.save_unfinished_files(next_cursor))
+    return std::nullopt;
+  return next_cursor;
+}
+
+// The earlier cursor stays valid, unless a scrub may have found damage.
+void save_cursor(const StoreCopier& copier, const CopyCursor& cursor,
+                 const std::optional<CopyCursor>& next_cursor) {
+  if (next_cursor && encode_record(*next_cursor) == encode_record(cursor)) return;
+  const bool is_saved = next_cursor && !copier.try_job([&] {
+    copier.write_record(kCopyCursorKey, encode_record(*next_cursor));
+  });
+  if (!is_saved && !copier.trusts_destination()) copier.get_destination().remove_record(kCopyCursorKey);
 }
 
 }  // namespace
 
 ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination,
-                               const StoreMigration& migrate_destination) {
+                               const StoreMigration& migrate_destination, CopyMode mode) {
   const ArchiveIds ids = read_archive_ids(source);
   if (ids.empty())
     throw Error(ErrorCode::kNotFound, "{} does not exist, so the source is no archive",
@@ -128,23 +157,36 @@ ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination,
   source.set_write_check([&store = source.get_unguarded_store(), ids] { return has_any_id(store, ids); });
   check_destination(destination, ids);
   if (has_any_id(destination, ids)) check_distinct_stores(source, destination);
-  StoreCopier copier(source, destination);
+  const bool is_first_copy = !is_claimed(destination, ids);
+  const std::optional<CopyCursor> stored_cursor =
+      mode == CopyMode::kScrub || is_first_copy ? std::nullopt : load_cursor(source, destination);
+  CopyCursor cursor = stored_cursor.value_or(CopyCursor{source.format_location(kIdentityKey)});
+  StoreCopier copier(source, destination, /*trusts_destination=*/stored_cursor || is_first_copy);
   std::optional<Bytes> last_discard = destination.read_record(kLastDiscardKey);
   for (int attempt_count = 1;; ++attempt_count) {
     DeferredError error;
     error.run_step([&] {
-      LogCopy logs(copier);
-      logs.read_new_records();
-      if (!is_claimed(destination, ids)) copier.write_record(kFirstCopyKey, encode_record(ids));
+      std::optional<LogCopy> logs;
+      logs.emplace(copier, cursor).read_new_records();
+      if (!logs->is_cursor_sufficient()) {
+        cursor = {.source_location = cursor.source_location, .uncopied_files = cursor.uncopied_files};
+        logs.emplace(copier, cursor).read_new_records();
+      }
+      if (!is_claimed(destination, ids)) {
+        copier.write_record(kCopyCursorKey, encode_record(cursor));  // An interruption then causes no scrub.
+        copier.write_record(kFirstCopyKey, encode_record(ids));
+      }
       if (!destination.is_remote())
         destination.set_write_check(
             [&store = destination.get_unguarded_store(), ids] { return is_claimed(store, ids); });
       if (attempt_count == 1) discard_earlier_staging(copier);  // Otherwise two copies could stop each other.
       migrate_destination(destination);
-      copy_contents(copier, logs, ids);
+      const std::optional<CopyCursor> next_cursor = copy_contents(copier, cursor, *logs);
+      copy_identity(copier, ids);
+      save_cursor(copier, cursor, next_cursor);
     });
     bool should_repeat = false;
-    if ((error.is_set() || copier.has_errors()) && attempt_count < kMaximumCopyAttemptCount)
+    if ((error.is_set() || copier.get_error_count() > 0) && attempt_count < kMaximumCopyAttemptCount)
       DeferredError().run_step([&] { should_repeat = has_lost_staging(destination, last_discard); });
     if (!should_repeat) {
       error.throw_if_set();

@@ -7,11 +7,16 @@
 
 namespace obt {
 
+enum class CopyMode {
+  kIncremental,  // It continues from the destination's cursor, or else is a scrub.
+  kScrub,        // It also reads everything that earlier copies have written, and repairs it.
+};
+
 // Gateways may use `source` meanwhile. Without errors in the result, `destination` has an intact copy of each
-// file that existed throughout the call. An interrupted call leaves no record without its files. Throws
-// kAlreadyExists if `destination` has anything that `source` did not have. It replaces the write checks of
-// both stores.
+// file that existed throughout the call. An interrupted call has deleted nothing before its successors were
+// copied. Throws kAlreadyExists if `destination` has anything that `source` did not have. It replaces the
+// write checks of both stores.
 ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination,
-                               const StoreMigration& migrate_destination);
+                               const StoreMigration& migrate_destination, CopyMode mode);
 
 }  // namespace obt

@@ -13,21 +13,22 @@ class ArchiveFileCopy {
   // Frees space in the destination, which has deleted files with these digests. Returns whether it has.
   using DuplicateRemover = std::function<bool(const std::set<Sha256Digest>& digests)>;
 
-  ArchiveFileCopy(StoreCopier& copier, DuplicateRemover remove_duplicates)
-      : copier_(copier), remove_duplicates_(std::move(remove_duplicates)) {}
+  ArchiveFileCopy(StoreCopier& copier, const CopyCursor& cursor, LogContents& logs,
+                  DuplicateRemover remove_duplicates);
 
-  void list_unlogged_files(const LogContents& logs);  // Call it first.
+  void list_unlogged_files();  // Call it first, unless the cursor has the ends of the logs.
   // Copies or verifies the files that are not deleted, unless an earlier call has tried them. Returns an
   // error for each file that should exist, and of which the destination has no intact copy.
-  const CopyErrors& copy_new_files(const LogContents& logs);
+  const CopyErrors& copy_new_files();
   // The index of the first deletion that would remove a file of the destination before all its successors are
   // copied.
-  std::uint64_t find_unsafe_deletion(const LogContents& logs) const;
+  std::uint64_t find_unsafe_deletion() const;
   void remove_deleted_files(std::uint64_t end_deletion_index);
-  void record_complete_streams(const LogContents& logs) const;
-  // Whether the destination has that content as an intact file, or remove_deleted_files() has applied its
-  // deletion.
-  bool is_content_settled(const Sha256Digest& sha256) const { return settled_contents_.contains(sha256); }
+  void record_complete_streams() const;
+  // The files that are intact in the destination, or whose deletion remove_deleted_files() has applied.
+  const std::map<Sha256Digest, std::string>& get_settled_files() const { return settled_files_; }
+  // Returns false if a cursor cannot name a file that has failed, because no record does.
+  bool save_unfinished_files(CopyCursor& next_cursor) const;
 
  private:
   struct Deletion {
@@ -35,18 +36,28 @@ class ArchiveFileCopy {
     Sha256Digest sha256{};  // Zero if it is unknown.
   };
 
-  void index_deletions(const LogContents& logs);
+  void index_deletions();
   bool is_deleted(const LoggedFile& file) const { return deletion_indices_.contains(file.id); }
   bool are_all_deleted(const std::vector<LoggedFile>& files) const;
-  void copy_files(const KeyList& keys, const LogContents& logs);
-  bool remove_expendable_files(const LogContents& logs);
-  void copy_file(const std::string& key, const LogContents& logs);
-  void copy_logged_file(const std::vector<LoggedFile>& files);
+  void omit_trusted_files(std::set<std::string>& keys);
+  void retry_files_without_space(const std::set<std::string>& keys);
+  bool remove_expendable_files();
+  std::optional<StagedCopy> stage_file(const std::string& key);
+  void expose_file(const StagedCopy& copy);
+  void record_result(const std::string& key, const std::optional<Error>& error);
+  std::optional<StagedCopy> stage_logged_file(const std::vector<LoggedFile>& files);
   void copy_unlogged_file(const std::string& key);
-  std::set<std::string> list_removable_keys() const;
-  std::set<std::string> list_unsafe_keys(const LogContents& logs) const;
+  std::set<std::string> list_stored_deleted_keys() const;
+  KeyList list_unreplaced_vanished_keys() const;
+  std::set<std::string> select_removable_keys(std::set<std::string> keys) const;
+  std::set<std::string> list_removable_keys() const {
+    return select_removable_keys(list_stored_deleted_keys());
+  }
+  std::set<std::string> list_unsafe_keys() const;
 
   StoreCopier& copier_;
+  const CopyCursor& cursor_;
+  LogContents& logs_;
   DuplicateRemover remove_duplicates_;
   std::mutex mutex_;
   KeyList unlogged_keys_;
@@ -54,7 +65,9 @@ class ArchiveFileCopy {
   std::map<TransferId, std::uint64_t>
       deletion_indices_;  // Of each push's first deletion that is not revoked.
   std::set<std::string> intact_keys_;
-  std::set<Sha256Digest> settled_contents_;
+  std::set<std::string> vanished_keys_;  // Neither store has these files, and their loss is recorded.
+  std::set<std::string> unremoved_keys_;
+  std::map<Sha256Digest, std::string> settled_files_;
   CopyErrors errors_;
 };
 

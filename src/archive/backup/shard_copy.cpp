@@ -25,12 +25,31 @@ std::string get_first_prefix(const ShardEntry& entry) {
   return entry.object.substr(0, entry.object.find('/') + 1);
 }
 
+// Whether the last of `versions` is committed or deleted, and is the last of `copies` too.
+bool is_last_version_copied(const NameVersions& versions, const NameVersions& copies) {
+  if (versions.empty() || copies.empty()) return false;
+  const auto& [version, records] = *versions.rbegin();
+  const auto& [copied_version, copied_records] = *copies.rbegin();
+  return version == copied_version && !records.is_pending() && !copied_records.is_pending() &&
+         records.has_tombstone == copied_records.has_tombstone;
+}
+
+bool has_all_records(const NameVersions& versions, const NameVersions& copies) {
+  return std::ranges::all_of(copies, [&](const auto& entry) {
+    const auto& [version, copied_records] = entry;
+    const VersionRecords records = versions.contains(version) ? versions.at(version) : VersionRecords();
+    return records.has_intent >= copied_records.has_intent && records.has_put >= copied_records.has_put &&
+           records.has_tombstone >= copied_records.has_tombstone;
+  });
+}
+
 class ShardCopier {
  public:
   explicit ShardCopier(StoreCopier& copier) : copier_(copier) {}
 
   void copy_shards() {
-    const std::map<std::string, NameVersions> names = copy_live_names();
+    if (copier_.trusts_destination()) copied_names_ = list_all_versions(destination_);
+    std::map<std::string, NameVersions> names = copy_live_names();
     const auto tombstone_keys = std::views::keys(deletions_);
     visit_in_parallel({tombstone_keys.begin(), tombstone_keys.end()}, kRecordThreadCount,
                       [this](const std::string& key) {
@@ -42,6 +61,8 @@ class ShardCopier {
     for (const char* parent_key : kTransientParentKeys) copy_children(parent_key);
     if (names.empty() && source_.list_children(kShardDeletionsKey).empty())
       return;  // It may have lost shards/.
+    for (const auto& [name_hash, copies] : copied_names_)
+      should_sweep_ |= !has_all_records(names[name_hash], copies);
     copier_.run_job("shards", [this] { remove_obsolete_keys(); });
   }
 
@@ -52,13 +73,16 @@ class ShardCopier {
     std::map<std::string, NameVersions> names;
     for (int pass_count = 1;; ++pass_count) {
       for (const char* parent_key : {kShardRetirementsKey, kShardDeletionsKey})
-        retirement_keys_[parent_key] = list_keys(source_, parent_key, 1);
+        retirement_keys_[parent_key] = source_.list_descendants(parent_key, 1);
       auto previous_names = std::exchange(names, list_all_versions(source_));
       KeyList name_hashes;
       for (const auto& [name_hash, versions] : names) {
         const bool is_changed =
             !previous_names.contains(name_hash) || previous_names.at(name_hash) != versions;
-        if (is_changed && !finished_hashes_.contains(name_hash)) name_hashes.push_back(name_hash);
+        const bool is_copied = copied_names_.contains(name_hash) &&
+                               is_last_version_copied(versions, copied_names_.at(name_hash));
+        if (is_changed && !is_copied && !finished_hashes_.contains(name_hash))
+          name_hashes.push_back(name_hash);
       }
       auto previous_deletions = std::exchange(deletions_, {});
       visit_in_parallel(name_hashes, kRecordThreadCount, std::bind_front(&ShardCopier::copy_name, this));
@@ -225,7 +249,13 @@ class ShardCopier {
   void copy_unnamed_payloads() {
     KeyList keys;
     const LocationKeys locations = list_all_locations(source_);
-    for (const KeyList& copy_keys : std::views::values(locations)) keys.push_back(copy_keys.front());
+    const LocationKeys copies =
+        copier_.trusts_destination() ? list_all_locations(destination_) : LocationKeys();
+    for (const auto& [sha256, location_keys] : locations) {
+      if (!copies.contains(sha256)) keys.push_back(location_keys.front());
+    }
+    for (const auto& [sha256, copied_keys] : copies)
+      should_sweep_ |= !locations.contains(sha256) || copied_keys.size() > 1;
     visit_in_parallel(keys, kRecordThreadCount, [&](const std::string& key) {
       const Sha256Digest sha256 = parse_digest(parse_revision_name(Path(key).filename())->digest);
       const std::optional<Error> error = copier_.try_job([&] { copy_payload(sha256); });
@@ -238,20 +268,31 @@ class ShardCopier {
     const bool is_key_sufficient = parent_key == kShardSequenceKey;
     const bool has_retirements = retirement_keys_.contains(parent_key);
     const KeyList keys =
-        has_retirements ? retirement_keys_.at(parent_key) : list_keys(source_, parent_key, 1);
-    visit_in_parallel(keys, kRecordThreadCount, [&](const std::string& key) {
-      copier_.run_job(key, [&] {
-        const std::optional<Bytes> record = copier_.read_intact_record(source_, key);
-        if (record && has_retirements &&
-            std::ranges::any_of(decode_record<Retirement>(key, *record).entries,
-                                std::bind_front(&ShardCopier::lacks_successor, this)))
-          return;  // A gateway would finish this deletion after a restore.
-        if (record) return write_changed_record(key, *record);
-        if (parent_key == kShardDeletionsKey) return copier_.copy_record(key);
-        copier_.copy_expendable_record(key,
-                                       is_key_sufficient ? std::optional(wrap_record({})) : std::nullopt);
-      });
-    });
+        has_retirements ? retirement_keys_.at(parent_key) : source_.list_descendants(parent_key, 1);
+    visit_in_parallel(copier_.omit_copied_keys(keys, parent_key), kRecordThreadCount,
+                      [&](const std::string& key) {
+                        copier_.run_job(key, [&] {
+                          const std::optional<Bytes> record = copier_.read_intact_record(source_, key);
+                          if (record && has_retirements &&
+                              std::ranges::any_of(decode_record<Retirement>(key, *record).entries,
+                                                  std::bind_front(&ShardCopier::lacks_successor, this)))
+                            return;  // A gateway would finish this deletion after a restore.
+                          if (record) return write_changed_record(key, *record);
+                          if (parent_key == kShardDeletionsKey) return copier_.copy_record(key);
+                          copier_.copy_expendable_record(
+                              key, is_key_sufficient ? std::optional(wrap_record({})) : std::nullopt);
+                        });
+                      });
+  }
+
+  // The destination's children of parent_key that a listing of the source lacks.
+  KeyList list_extra_keys(const std::string& parent_key) const {
+    const KeyList copied_keys = destination_.list_descendants(parent_key, 1);
+    KeyList keys;
+    if (!copied_keys.empty())
+      std::ranges::set_difference(copied_keys, source_.list_descendants(parent_key, 1),
+                                  std::back_inserter(keys));
+    return keys;
   }
 
   // Content goes if no name of the destination uses it, and the source no longer has it.
@@ -260,12 +301,20 @@ class ShardCopier {
       return source_.find_absent_objects({key}).empty();
     };
     for (const std::string parent_key : kTransientParentKeys) {
-      KeyList keys = list_keys(destination_, parent_key, 1);
-      if (parent_key == kShardSequenceKey && !keys.empty()) keys.pop_back();
+      KeyList keys = list_extra_keys(parent_key);
+      if (parent_key == kShardSequenceKey && !keys.empty()) {
+        const KeyList copied_keys = destination_.list_descendants(parent_key, 1);
+        if (!copied_keys.empty()) std::erase(keys, copied_keys.back());
+      }
       visit_in_parallel(keys, kRecordThreadCount, [&](const std::string& key) {
         if (!is_in_source(key)) destination_.remove_record(key);
       });
     }
+    // A sweep reads every name, and removes only keys that the source lacks.
+    for (const char* parent_key :
+         {kShardDataKey, kShardCheckpointsKey, kShardDeltasKey, kShardRecompressedKey})
+      should_sweep_ = should_sweep_ || !list_extra_keys(parent_key).empty();
+    if (!should_sweep_) return;
     const auto get_usage = [&] {
       ShardUsage usage;
       for (const auto& [sha256, keys] : list_all_locations(source_)) usage.payload_digests.insert(sha256);
@@ -285,6 +334,8 @@ class ShardCopier {
   StoreCopier& copier_;
   ObjectStore& source_ = copier_.get_source();
   ObjectStore& destination_ = copier_.get_destination();
+  std::map<std::string, NameVersions> copied_names_;  // Of a trusted destination, before this copy.
+  bool should_sweep_ = !copier_.trusts_destination();
   std::array<PayloadPartition, kObjectThreadCount> payload_partitions_;
   // The keys of Retirement records, by parent key. They are listed before the names, because a later record
   // may delete a shard in favor of one that the listing of the names lacks.

@@ -16,14 +16,6 @@ Sha256Digest compute_object_sha256(ObjectStore& store, const ObjectDescriptor& d
 
 }  // namespace
 
-KeyList list_keys(ObjectStore& store, const std::string& key, int depth) {
-  if (depth == 0) return {key};
-  KeyList keys;
-  for (const std::string& name : store.list_children(key))
-    std::ranges::move(list_keys(store, fmt::format("{}/{}", key, name), depth - 1), std::back_inserter(keys));
-  return keys;
-}
-
 void visit_in_parallel(const KeyList& keys, int thread_count,
                        const std::function<void(const std::string&)>& visitor) {
   run_parallel_jobs(
@@ -58,11 +50,23 @@ void StoreCopier::clear_errors() {
   is_destination_full_ = false;
 }
 
-void StoreCopier::copy_object(ObjectDescriptor descriptor) {
+KeyList StoreCopier::omit_copied_keys(KeyList keys, const std::string& parent_key, int depth) const {
+  if (!trusts_destination_ || keys.empty()) return keys;
+  const KeyList listing = destination_.list_descendants(parent_key, depth);
+  const std::set<std::string> copied_keys(listing.begin(), listing.end());
+  std::erase_if(keys, [&](const std::string& key) { return copied_keys.contains(key); });
+  return keys;
+}
+
+void StoreCopier::copy_object(const ObjectDescriptor& descriptor) {
+  if (const std::optional<StagedCopy> copy = stage_object(descriptor)) expose_object(*copy);
+}
+
+std::optional<StagedCopy> StoreCopier::stage_object(ObjectDescriptor descriptor) {
   const bool is_hash_known = descriptor.sha256 != Sha256Digest{};
   if (!is_hash_known) descriptor.sha256 = compute_object_sha256(source_, descriptor);
   if (!destination_.find_absent_objects({descriptor.key}).empty()) return write_object(descriptor);
-  if (is_destination_intact(descriptor)) return;
+  if (is_destination_intact(descriptor)) return std::nullopt;
   if (!is_hash_known) {
     throw Error(ErrorCode::kAlreadyExists,
                 "{} and {} differ, and no record has their SHA-256: delete the damaged one",
@@ -70,7 +74,22 @@ void StoreCopier::copy_object(ObjectDescriptor descriptor) {
   }
   check_source_hash(descriptor, compute_object_sha256(source_, descriptor));
   destination_.remove_object(descriptor.key);
-  write_object(descriptor);
+  return write_object(descriptor);
+}
+
+void StoreCopier::expose_object(const StagedCopy& copy) {
+  try {
+    if (!destination_.expose_object(copy.object, StagingOrigin::kThisProcess))
+      throw Error(ErrorCode::kAlreadyExists, "cannot create {}",
+                  destination_.format_location(copy.object.descriptor.key));
+  } catch (const Error&) {
+    destination_.discard_staging(copy.object.staging_name);
+    throw;
+  }
+  destination_.discard_staging(copy.object.staging_name);
+  const std::scoped_lock lock(mutex_);
+  ++result_.copied_count;
+  result_.copied_bytes += copy.size_bytes;
 }
 
 // A failed request, or an archived storage class, says nothing about a remote object's bytes.
@@ -88,28 +107,21 @@ void StoreCopier::check_source_hash(const ObjectDescriptor& descriptor, const Sh
               source_.format_location(descriptor.key), format_hex(sha256), format_hex(descriptor.sha256));
 }
 
-void StoreCopier::write_object(const ObjectDescriptor& descriptor) {
+StagedCopy StoreCopier::write_object(const ObjectDescriptor& descriptor) const {
   if (!source_.find_absent_objects({descriptor.key}).empty())
     throw Error(ErrorCode::kNotFound, "{} does not exist", source_.format_location(descriptor.key));
   const std::string staging_name = destination_.create_staging_name();
-  std::uint64_t size_bytes = 0;
   try {
     const std::unique_ptr<ObjectWriter> writer = destination_.begin_object(staging_name, descriptor);
-    size_bytes = write_parts(descriptor, *writer);
+    const std::uint64_t size_bytes = write_parts(descriptor, *writer);
     destination_.run_jobs(writer->begin_unpacking());
-    if (!destination_.expose_object(writer->finish_object(), StagingOrigin::kThisProcess))
-      throw Error(ErrorCode::kAlreadyExists, "cannot create {}",
-                  destination_.format_location(descriptor.key));
+    return {writer->finish_object(), size_bytes};
   } catch (const Error& error) {
     destination_.discard_staging(staging_name);
     // S3 accepts tar archives that cannot be unpacked. A directory store reads such a file as the directory.
     if (!descriptor.is_directory || error.get_code() != ErrorCode::kInvalidArgument) throw;
     return write_object({descriptor.key, descriptor.sha256});
   }
-  destination_.discard_staging(staging_name);
-  const std::scoped_lock lock(mutex_);
-  ++result_.copied_count;
-  result_.copied_bytes += size_bytes;
 }
 
 std::uint64_t StoreCopier::write_parts(const ObjectDescriptor& descriptor, ObjectWriter& writer) const {

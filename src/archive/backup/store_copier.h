@@ -20,17 +20,26 @@ struct ArchiveCopyResult {
 using KeyList = std::vector<std::string>;
 using CopyErrors = std::map<std::string, Error>;  // By key.
 
-KeyList list_keys(ObjectStore& store, const std::string& key, int depth);  // `depth` levels below `key`.
+struct StagedCopy {
+  StagedObject object;
+  std::uint64_t size_bytes = 0;
+};
+
 void visit_in_parallel(const KeyList& keys, int thread_count,
                        const std::function<void(const std::string&)>& visitor);
 
 // Methods block, are thread-safe and throw Error.
 class StoreCopier {
  public:
-  StoreCopier(ObjectStore& source, ObjectStore& destination) : source_(source), destination_(destination) {}
+  StoreCopier(ObjectStore& source, ObjectStore& destination, bool trusts_destination)
+      : source_(source), destination_(destination), trusts_destination_(trusts_destination) {}
 
   ObjectStore& get_source() const { return source_; }
   ObjectStore& get_destination() const { return destination_; }
+  // Whether what earlier copies have written counts as intact without being read.
+  bool trusts_destination() const { return trusts_destination_; }
+  // Omits those of `keys` that a trusted destination has. They are `depth` levels below parent_key.
+  KeyList omit_copied_keys(KeyList keys, const std::string& parent_key, int depth = 1) const;
 
   // Returns the error of `job`. Throws it instead if a whole store has failed, which ends the copy.
   std::optional<Error> try_job(const BlockingJob& job) const;
@@ -40,7 +49,10 @@ class StoreCopier {
   // On return, the destination's object has descriptor.sha256. An existing one is read, and is replaced only
   // if it is damaged and the source's is intact. If that hash is zero, the object is only created or
   // compared. Throws kNotFound if the source lacks the object, and kMalformedData if it is corrupt there.
-  void copy_object(ObjectDescriptor descriptor);
+  void copy_object(const ObjectDescriptor& descriptor);
+  // Its two steps. The first returns nullopt if the destination has the object.
+  std::optional<StagedCopy> stage_object(ObjectDescriptor descriptor);
+  void expose_object(const StagedCopy& copy);
   // Returns nullopt if the record is absent, unreadable or fails its checksum.
   std::optional<Bytes> read_intact_record(ObjectStore& store, const std::string& key) const;
   void write_record(const std::string& key, ByteView bytes) const;  // Creates or replaces the destination's.
@@ -53,18 +65,19 @@ class StoreCopier {
 
   bool is_destination_full() const { return is_destination_full_; }
   // These three are not thread-safe.
-  bool has_errors() const { return !result_.errors.empty(); }
+  std::size_t get_error_count() const { return result_.errors.size(); }
   void clear_errors();
   ArchiveCopyResult take_result() { return std::move(result_); }
 
  private:
   bool is_destination_intact(const ObjectDescriptor& descriptor) const;
   void check_source_hash(const ObjectDescriptor& descriptor, const Sha256Digest& sha256) const;
-  void write_object(const ObjectDescriptor& descriptor);
+  StagedCopy write_object(const ObjectDescriptor& descriptor) const;
   std::uint64_t write_parts(const ObjectDescriptor& descriptor, ObjectWriter& writer) const;
 
   ObjectStore& source_;
   ObjectStore& destination_;
+  const bool trusts_destination_;
   std::mutex mutex_;
   ArchiveCopyResult result_;
   std::atomic<bool> is_destination_full_ = false;

@@ -3,7 +3,6 @@
 #include <charconv>
 #include <ranges>
 
-#include "archive/publication/base_store.h"
 #include "archive/publication/spilled_payload.h"
 #include "archive/shards/shard_records.h"
 #include "format/manifest/base_key.h"
@@ -12,6 +11,8 @@ namespace obt {
 namespace {
 
 constexpr const char* kPlansKey = "plans";
+constexpr const char* kStoredBasesKey = "bases";
+constexpr int kBaseKeyDepth = 4;  // NODE/STREAM/LABEL/file
 
 struct StoredBase {
   std::string stream_key;
@@ -20,13 +21,11 @@ struct StoredBase {
 
 std::map<std::string, StoredBase> list_stored_bases(ObjectStore& store) {
   std::map<std::string, StoredBase> bases;
-  for (const std::string& owner : list_base_owners(store)) {
-    for (const std::string& stream : list_base_streams(store, owner)) {
-      const BaseStore base_store(store, owner, stream);
-      for (const BaseKey& base : base_store.list_bases())
-        bases[format_base_key(owner, stream, format_base_label(base.sequence, base.sha256))] = {
-            base_store.format_stream_key(), base};
-    }
+  for (const std::string& key : store.list_descendants(kStoredBasesKey, kBaseKeyDepth)) {
+    const Path directory = Path(key).parent_path();
+    const std::optional<BaseKey> base =
+        parse_base_label(directory.parent_path().filename(), directory.filename().native());
+    if (base && Path(key).filename() == "file") bases[key] = {directory.parent_path(), *base};
   }
   return bases;
 }
@@ -35,32 +34,40 @@ std::map<std::string, StoredBase> list_stored_bases(ObjectStore& store) {
 void copy_bases(StoreCopier& copier, const ArchiveFileCopy& files) {
   const std::map<std::string, StoredBase> bases = list_stored_bases(copier.get_source());
   const auto keys = std::views::keys(bases);
-  visit_in_parallel({keys.begin(), keys.end()}, kObjectThreadCount, [&](const std::string& key) {
+  const KeyList new_keys =
+      copier.omit_copied_keys({keys.begin(), keys.end()}, kStoredBasesKey, kBaseKeyDepth);
+  visit_in_parallel(new_keys, kObjectThreadCount, [&](const std::string& key) {
     const Sha256Digest& sha256 = bases.at(key).base.sha256;
     const std::optional<Error> error = copier.try_job([&] { copier.copy_object({key, sha256}); });
-    if (error && !files.is_content_settled(sha256) && copier.get_source().find_absent_objects({key}).empty())
+    if (error && !files.get_settled_files().contains(sha256) &&
+        copier.get_source().find_absent_objects({key}).empty())
       copier.report_error(key, *error);
   });
 }
 
-void remove_obsolete_bases(StoreCopier& copier, const ArchiveFileCopy& files) {
+void remove_obsolete_bases(StoreCopier& copier, const ArchiveFileCopy& files, CopyCursor& next_cursor) {
   const std::map<std::string, StoredBase> copies = list_stored_bases(copier.get_destination());
   const std::map<std::string, StoredBase> originals = list_stored_bases(copier.get_source());
   std::map<std::string, std::uint64_t> newest_sequences;  // By stream key.
   for (const auto& [key, original] : originals) {
     std::uint64_t& sequence = newest_sequences[original.stream_key];
+    if (const auto file = files.get_settled_files().find(original.base.sha256);
+        file != files.get_settled_files().end())
+      next_cursor.base_file_keys.insert(*file);
     if (copies.contains(key)) sequence = std::max(sequence, original.base.sequence);
   }
   for (const auto& [key, copy] : copies) {
-    if (!originals.contains(key) && (files.is_content_settled(copy.base.sha256) ||
+    if (!originals.contains(key) && (files.get_settled_files().contains(copy.base.sha256) ||
                                      copy.base.sequence < newest_sequences[copy.stream_key]))
       copier.get_destination().remove_object(key);
   }
 }
 
-bool is_decided_chunk(const LogContents& logs, const std::string& key) {
+// Returns the id of the chunk's push, if that is decided.
+std::optional<TransferId> find_decided_id(const LogContents& logs, const std::string& key) {
   const std::optional<SpillChunk> chunk = parse_chunk_name(Path(key).filename());
-  return chunk && logs.decided_ids.contains(chunk->descriptor.id);
+  if (!chunk || !logs.decided_ids.contains(chunk->descriptor.id)) return std::nullopt;
+  return chunk->descriptor.id;
 }
 
 void remove_superseded_plans(StoreCopier& copier) {
@@ -71,26 +78,36 @@ void remove_superseded_plans(StoreCopier& copier) {
     std::from_chars(name.data(), name.data() + name.size(), version);
     if (std::to_string(version) == name) keys[version] = fmt::format("{}/{}", kPlansKey, name);
   }
-  if (keys.empty() || !copier.read_intact_record(destination, keys.rbegin()->second)) return;
+  if (keys.size() <= 1 || !copier.read_intact_record(destination, keys.rbegin()->second)) return;
   keys.erase(keys.rbegin()->first);
   for (const std::string& key : std::views::values(keys)) destination.remove_record(key);
 }
 
 }  // namespace
 
-void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files) {
+void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files,
+                         CopyCursor& next_cursor) {
+  const auto list_new_keys = [&](const char* parent_key) {
+    return copier.omit_copied_keys(copier.get_source().list_descendants(parent_key, 1), parent_key);
+  };
   copy_bases(copier, files);
-  KeyList keys = list_keys(copier.get_source(), kSpillKey, 2);
-  std::erase_if(keys, [&](const std::string& key) { return is_decided_chunk(logs, key); });
+  KeyList keys = copier.get_source().list_descendants(kSpillKey, 2);
+  std::set<TransferId> spilled_ids;
+  std::erase_if(keys, [&](const std::string& key) {
+    const std::optional<TransferId> id = find_decided_id(logs, key);
+    if (id) spilled_ids.insert(*id);
+    return id.has_value();
+  });
+  next_cursor.spilled_ids.assign(spilled_ids.begin(), spilled_ids.end());
+  keys = copier.omit_copied_keys(std::move(keys), kSpillKey, 2);
   for (const char* parent_key : {kPlansKey, kShardListsKey})
-    std::ranges::move(list_keys(copier.get_source(), parent_key, 1), std::back_inserter(keys));
+    std::ranges::move(list_new_keys(parent_key), std::back_inserter(keys));
   visit_in_parallel(keys, kRecordThreadCount,
                     [&](const std::string& key) { copier.run_job(key, [&] { copier.copy_record(key); }); });
   const auto copy_children = [&](const char* parent_key, const std::optional<Bytes>& substitute) {
-    visit_in_parallel(list_keys(copier.get_source(), parent_key, 1), kRecordThreadCount,
-                      [&](const std::string& key) {
-                        copier.run_job(key, [&] { copier.copy_expendable_record(key, substitute); });
-                      });
+    visit_in_parallel(list_new_keys(parent_key), kRecordThreadCount, [&](const std::string& key) {
+      copier.run_job(key, [&] { copier.copy_expendable_record(key, substitute); });
+    });
   };
   copy_children("restores", std::nullopt);           // Gateways discard a damaged claim.
   copy_children("decommissioned", wrap_record({}));  // They read only the keys.
@@ -109,7 +126,7 @@ bool remove_collected_bases(StoreCopier& copier, const std::set<Sha256Digest>& d
 void remove_damaged_records(ObjectStore& store) {
   std::vector<BlockingJob> jobs;
   for (const char* parent_key : {kPlansKey, kShardDeletionsKey}) {
-    for (const std::string& key : list_keys(store, parent_key, 1)) {
+    for (const std::string& key : store.list_descendants(parent_key, 1)) {
       jobs.emplace_back([&store, key] {
         const std::optional<Bytes> record = store.read_record(key);
         try {
@@ -125,12 +142,13 @@ void remove_damaged_records(ObjectStore& store) {
 }
 
 // Gateways remove the restore claims of finished pulls, also in a restored store.
-void remove_obsolete_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files) {
-  remove_obsolete_bases(copier, files);
+void remove_obsolete_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files,
+                           CopyCursor& next_cursor) {
+  remove_obsolete_bases(copier, files, next_cursor);
   remove_superseded_plans(copier);
-  visit_in_parallel(list_keys(copier.get_destination(), kSpillKey, 2), kRecordThreadCount,
+  visit_in_parallel(copier.get_destination().list_descendants(kSpillKey, 2), kRecordThreadCount,
                     [&](const std::string& key) {
-                      if (is_decided_chunk(logs, key)) copier.get_destination().remove_record(key);
+                      if (find_decided_id(logs, key)) copier.get_destination().remove_record(key);
                     });
 }
 

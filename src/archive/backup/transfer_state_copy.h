@@ -10,13 +10,15 @@ namespace obt {
 inline constexpr std::array kTransferStateKeys{"bases", "spill", "restores", "plans", "decommissioned"};
 
 // All block and throw Error.
-void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files);
+void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files,
+                         CopyCursor& next_cursor);
 // Removes from the destination the bases with these digests that the source lacks. Returns whether any
 // existed.
 bool remove_collected_bases(StoreCopier& copier, const std::set<Sha256Digest>& digests);
 // Settles the loss of the damaged records outside the logs that fail a copy: plans and deletions of shards.
 void remove_damaged_records(ObjectStore& store);
 // Removes from the destination what the source lacks, if something that was copied supersedes it.
-void remove_obsolete_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files);
+void remove_obsolete_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files,
+                           CopyCursor& next_cursor);
 
 }  // namespace obt

@@ -108,11 +108,12 @@ DeletionRecord PublishedFiles::create_deletion_record(std::span<const TransferSt
   return record;
 }
 
-void PublishedFiles::delete_files(std::span<const TransferStatus> files, DeletionKind kind) const {
+void PublishedFiles::delete_files(std::span<const TransferStatus> files, DeletionKind kind,
+                                  const BlockingJob& confirm_deletion) const {
   OBT_CHECK(!files.empty());
   if (files.front().direction == Direction::kPull) return delete_inbox_files(files, kind);
   DeletionRecord record = create_deletion_record(files, kind);
-  const std::uint64_t index = append_deletion_record(files, kind, record);
+  const std::uint64_t index = append_deletion_record(files, kind, record, confirm_deletion);
   apply_new_deletions();
   finish_deletion(*store_, deletions_->format_key(index), std::move(record));
   // A gateway that has restored a missing file meanwhile may have read the log before this record.
@@ -145,7 +146,8 @@ void PublishedFiles::delete_inbox_files(std::span<const TransferStatus> files, D
 }
 
 std::uint64_t PublishedFiles::append_deletion_record(std::span<const TransferStatus> pushes,
-                                                     DeletionKind kind, DeletionRecord& record) const {
+                                                     DeletionKind kind, DeletionRecord& record,
+                                                     const BlockingJob& confirm_deletion) const {
   for (bool has_freed_space = false;;) {
     try {
       const LogPosition end = apply_new_deletions();
@@ -153,6 +155,7 @@ std::uint64_t PublishedFiles::append_deletion_record(std::span<const TransferSta
       if (!record.is_vanished && record.keys.size() < record.ids.size())
         record = create_deletion_record(pushes, kind);
       require_unpulled_files(pushes);  // After `end` is read: see restore_claims.h.
+      confirm_deletion();
       // After a lost response, append_record() reads this very record.
       const LogSegment<DeletionRecord> segment = deletions_->append_record(end, record);
       if (!segment.records.empty() && !segment.is_restarted && segment.records.front().ids == record.ids &&
@@ -162,15 +165,17 @@ std::uint64_t PublishedFiles::append_deletion_record(std::span<const TransferSta
       if (error.get_code() != ErrorCode::kStorageExhausted || std::exchange(has_freed_space, true)) throw;
       // A full store accepts no restore either. After a crash here, the files count as vanished.
       require_unpulled_files(pushes);
+      confirm_deletion();
       remove_objects(*store_, record.keys);
     }
   }
 }
 
-void PublishedFiles::delete_unpulled_files(std::vector<TransferStatus>& files, DeletionKind kind) const {
+void PublishedFiles::delete_unpulled_files(std::vector<TransferStatus>& files, DeletionKind kind,
+                                           const BlockingJob& confirm_deletion) const {
   while (!files.empty()) {
     try {
-      return delete_files(files, kind);
+      return delete_files(files, kind, confirm_deletion);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kAlreadyExists) throw;
       const PulledFiles pulled_files = list_pulled_files();

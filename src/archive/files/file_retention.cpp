@@ -1,103 +1,252 @@
 #include "archive/files/file_retention.h"
 
+#include <deque>
+#include <semaphore>
+
 #include "archive/status/status_text.h"
+#include "base/core/parallel_jobs.h"
 
 namespace obt {
 namespace {
 
+constexpr std::size_t kMaximumExpiredBatchSize = 1000;
+constexpr int kMaximumLargeHashCount = 4;  // Each can have 64 MiB of an S3 object in memory.
+// An unchanged file has half the evidence that a deletion needs, and one that has just been hashed all of it.
+constexpr int kRequiredEvidence = 2;
+
 // The publishing node's clock may have been behind.
-bool is_older_than(const TransferStatus& file, WallTime time) {
-  return std::max(file.final_time.value_or(WallTime()), get_creation_time(file.id)) < time;
+WallTime get_publication_time(const TransferStatus& file) {
+  return std::max(file.final_time.value_or(WallTime()), get_creation_time(file.id));
 }
 
-// Both scans accept an outdated catalog, which keeps more files, never fewer.
-struct RetentionScan {
-  const PublishedFiles& files;
-  const RetentionRule& rule;
-  const RetentionCallbacks& callbacks;
-  PulledFiles pulled_files = files.list_pulled_files();
+// Visits the files that follow the newest kept_count in the catalog, with the number of newer ones that
+// count.
+void visit_surplus_files(const PublishedFiles& files, const RetentionTask& task,
+                         const std::function<bool(const TransferStatus&, std::uint64_t)>& visitor) {
+  std::uint64_t newer_count = 0;
+  files.visit_indexed_files(
+      task.stream, Catalog::Freshness::kAny, [&](const std::vector<TransferStatus>& batch) {
+        return std::ranges::all_of(batch, [&](const TransferStatus& file) {
+          const bool should_continue = newer_count < task.rule.kept_count || visitor(file, newer_count);
+          if (!file.is_order_unproven) ++newer_count;
+          return should_continue;
+        });
+      });
+}
 
-  bool is_deletable(const TransferStatus& file) const {
+// It accepts an outdated catalog, which keeps more files, never fewer.
+class RetentionScan {
+ public:
+  RetentionScan(const PublishedFiles& files, const PublishedFiles::BatchVisitor& visitor,
+                const RetentionOptions& options)
+      : files_(files), visitor_(visitor), options_(options) {}
+
+  void run_tasks(std::span<const RetentionTask> tasks) {
+    run_parallel_jobs(
+        tasks.size(), [&](std::size_t index) { run_task(tasks[index]); }, options_.thread_count);
+    if (error_) throw Error(*error_);
+  }
+
+ private:
+  struct KeptFiles {
+    std::uint64_t required_count = 0;
+    std::set<std::string> keys;  // Two pushes at one path count as one file.
+    int evidence = 0;
+
+    bool is_complete() const { return keys.size() >= required_count; }
+  };
+
+  void run_task(RetentionTask task) {
+    if (has_failed_) return;
+    try {
+      bool has_expired_file = false;
+      visit_surplus_files(files_, task, [&](const TransferStatus& file, std::uint64_t newer_count) {
+        has_expired_file = is_deletable(file, task.rule);
+        // If a second file stays anyway, neither has to be hashed.
+        if (has_expired_file && task.rule.kept_count == 1 && newer_count > 1) task.rule.kept_count = 2;
+        return !has_expired_file;
+      });
+      if (has_expired_file) select_expired_files(task);
+    } catch (const Error& error) {
+      // A store can fail each request for one damaged object like an outage.
+      record_error(error, /*is_fatal=*/error.get_code() != ErrorCode::kUnavailable);
+    }
+  }
+
+  void record_error(const Error& error, bool is_fatal) {
+    const std::scoped_lock lock(batch_mutex_);
+    if (!error_ || (is_fatal && !has_failed_)) error_ = error;
+    if (is_fatal) has_failed_ = true;
+  }
+
+  bool is_deletable(const TransferStatus& file, const RetentionRule& rule) const {
     const auto is_old = [&](const TransferStatus& push) {
-      return is_older_than(push, *rule.published_before);
+      return get_publication_time(push) < *rule.published_before;
     };
-    return !is_pulled(file, pulled_files) &&
+    return !is_pulled(file, pulled_files_) &&
            (!rule.published_before ||
-            (is_old(file) && std::ranges::all_of(files.list_other_pushes_at_path(file), is_old)));
+            (is_old(file) && std::ranges::all_of(files_.list_other_pushes_at_path(file), is_old)));
   }
 
-  // Whether a file of `stream` expires if every kept file is intact. It reads no file.
-  bool has_expired_file(const CatalogStream& stream) const {
-    std::uint64_t kept_count = 0;
-    bool is_found = false;
-    files.visit_stream(stream, Catalog::Freshness::kAny, [&](const std::vector<TransferStatus>& batch) {
-      for (const TransferStatus& file : batch) {
-        is_found = is_found || (kept_count >= rule.kept_count && is_deletable(file));
-        if (!file.is_order_unproven) ++kept_count;
+  void select_expired_files(const RetentionTask& task) {
+    KeptFiles kept_files{task.rule.kept_count};
+    std::set<std::string> expired_keys;
+    std::vector<TransferStatus> expired_files;
+    files_.visit_indexed_files(task.stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> batch) {
+      std::span<TransferStatus> remaining_files = batch;
+      while (!remaining_files.empty() && !kept_files.is_complete()) {
+        const std::size_t count = std::min<std::uint64_t>(remaining_files.size(),
+                                                          kept_files.required_count - kept_files.keys.size());
+        add_kept_files(remaining_files.first(count), kept_files);
+        remaining_files = remaining_files.subspan(count);
       }
-      return !is_found;
-    });
-    return is_found;
-  }
-
-  // A damaged file must not displace an intact one. Returns whether `file` is intact, and reports its damage.
-  bool check_kept_file(TransferStatus file, bool is_incomplete, bool should_hash) const {
-    if (!is_incomplete && !should_hash) return true;
-    const std::string reason = is_incomplete
-                                   ? fmt::format("it has fewer than {} bytes, or the content of another push",
-                                                 file.content->size_bytes)
-                                   : files.verify_file(file, callbacks.check_cancellation);
-    files.mark_absent_files({&file, 1});  // It may have been deleted during the read.
-    if (!reason.empty() && !file.is_deleted) callbacks.report_damage(file, reason);
-    return reason.empty() && !file.is_deleted;
-  }
-
-  void visit_expired_files(const CatalogStream& stream, const PublishedFiles::BatchVisitor& visitor) const {
-    std::uint64_t kept_count = 0;
-    const bool is_archive = stream.direction == Direction::kPush;  // Jobs may edit an inbox's files.
-    files.visit_stream(stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> batch) {
-      std::vector<TransferStatus> expired_files;
-      std::set<std::string> keys;  // Two pushes at one path count as one file.
-      std::vector<TransferStatus> checked_files = batch;
-      if (is_archive && kept_count < rule.kept_count) files.mark_incomplete_files(checked_files);
-      for (std::size_t index = 0; index < batch.size(); ++index) {
-        TransferStatus& file = batch[index];
-        if (kept_count < rule.kept_count) {
-          // A file of unproven order may be older than those with lower sequence numbers.
-          if (!file.is_order_unproven &&
-              (!is_archive || check_kept_file(file, checked_files[index].is_deleted, kept_count == 0)) &&
-              keys.insert(format_file_key(file)).second)
-            ++kept_count;
-        } else if (keys.insert(format_file_key(file)).second && is_deletable(file)) {
-          for (TransferStatus& push : files.list_other_pushes_at_path(file)) {
-            if (push.content->sha256 == file.content->sha256) expired_files.push_back(std::move(push));
-          }
-          expired_files.push_back(std::move(file));
+      for (TransferStatus& file : remaining_files) {
+        const std::string key = format_file_key(file);
+        if (kept_files.keys.contains(key) || !expired_keys.insert(key).second ||
+            !is_deletable(file, task.rule))
+          continue;
+        for (TransferStatus& push : files_.list_other_pushes_at_path(file)) {
+          if (push.content->sha256 == file.content->sha256) expired_files.push_back(std::move(push));
         }
+        expired_files.push_back(std::move(file));
       }
-      if (!expired_files.empty()) visitor(std::move(expired_files));
+      if (expired_files.size() >= kMaximumExpiredBatchSize / 2)
+        submit_existing_files(std::exchange(expired_files, {}));
       return true;
     });
+    submit_existing_files(std::move(expired_files));
   }
+
+  // A damaged file must not displace an intact one.
+  void add_kept_files(std::span<TransferStatus> candidates, KeptFiles& kept_files) {
+    if (candidates.front().direction == Direction::kPull) {  // Jobs may edit an inbox's files.
+      files_.mark_absent_files(candidates);
+      for (const TransferStatus& file : candidates) {
+        if (!file.is_deleted) kept_files.keys.insert(format_file_key(file));
+      }
+      return;
+    }
+    for (const StoredFileState& state : files_.inspect_objects(candidates, HashPolicy::kNeverHash)) {
+      const std::string key = format_file_key(state.push);
+      // A file of unproven order may be older than those with lower sequence numbers.
+      if (!state.push.is_order_unproven && !kept_files.keys.contains(key) &&
+          check_kept_file(state, kept_files))
+        kept_files.keys.insert(key);
+    }
+  }
+
+  // Returns whether the file counts. It adds the file's evidence, or reports its damage.
+  bool check_kept_file(const StoredFileState& state, KeptFiles& kept_files) {
+    using enum FileCondition;
+    if (state.condition == kAbsent) return false;
+    if (state.condition == kUnavailable) throw Error(ErrorCode::kUnavailable, "{}", state.cause);
+    const bool is_unchanged = state.condition == kPresent;
+    const bool needs_evidence = kept_files.evidence < kRequiredEvidence;
+    const bool should_hash = is_unchanged
+                                 ? needs_evidence && kept_files.required_count == 1
+                                 : needs_evidence || !files_.list_other_pushes_at_path(state.push).empty();
+    const std::string reason = state.condition == kDamaged ? state.cause
+                               : should_hash               ? hash_file(state.push)
+                                                           : "";
+    TransferStatus file = state.push;
+    if (should_hash) files_.mark_absent_files({&file, 1});  // It may have been deleted during the read.
+    if (file.is_deleted) return false;
+    if (!reason.empty()) {
+      run_callback([&] { options_.report_damage(file, reason); });
+      return false;
+    }
+    kept_files.evidence += should_hash ? kRequiredEvidence : 1;
+    return true;
+  }
+
+  std::string hash_file(const TransferStatus& file) {
+    const auto release_slot = [](auto* slots) { slots->release(); };
+    std::unique_ptr<decltype(large_hash_slots_), decltype(release_slot)> slot;
+    if (file.content->size_bytes > kMinimumPartBytes) {
+      large_hash_slots_.acquire();
+      slot.reset(&large_hash_slots_);
+    }
+    return files_.verify_file(file, [this] { check_cancellation(); });
+  }
+
+  // The files of the streams that finish during one call of the visitor form the next batch.
+  void submit_existing_files(std::vector<TransferStatus> files) {
+    files_.mark_absent_files(files);
+    std::erase_if(files, std::mem_fn(&TransferStatus::is_deleted));
+    if (files.empty()) return;
+    std::unique_lock lock(batch_mutex_);
+    pending_groups_.push_back(std::move(files));
+    if (std::exchange(is_visiting_, true)) return;
+    while (!pending_groups_.empty()) {
+      std::vector<TransferStatus> batch;
+      for (; !pending_groups_.empty() &&
+             (batch.empty() || batch.size() + pending_groups_.front().size() <= kMaximumExpiredBatchSize);
+           pending_groups_.pop_front())
+        std::ranges::move(pending_groups_.front(), std::back_inserter(batch));
+      lock.unlock();
+      run_callback([&] { visitor_(std::move(batch)); });
+      lock.lock();
+    }
+    is_visiting_ = false;
+  }
+
+  // A hash does not wait for another callback.
+  void check_cancellation() {
+    if (has_failed_) throw Error(ErrorCode::kUnavailable, "another stream has failed");
+    const std::unique_lock lock(callback_mutex_, std::try_to_lock);
+    if (lock) stop_on_error(options_.check_cancellation);
+  }
+
+  void run_callback(const std::function<void()>& callback) {
+    const std::scoped_lock lock(callback_mutex_);
+    stop_on_error(callback);
+  }
+
+  void stop_on_error(const std::function<void()>& callback) {
+    try {
+      callback();
+    } catch (const Error& error) {
+      record_error(error, /*is_fatal=*/true);
+      throw;
+    }
+  }
+
+  const PublishedFiles& files_;
+  const PublishedFiles::BatchVisitor& visitor_;
+  const RetentionOptions& options_;
+  const PulledFiles pulled_files_ = files_.list_pulled_files();
+  std::counting_semaphore<> large_hash_slots_{kMaximumLargeHashCount};
+  std::atomic<bool> has_failed_ = false;
+  std::mutex callback_mutex_;
+  std::mutex batch_mutex_;  // Guards the remaining members.
+  std::deque<std::vector<TransferStatus>> pending_groups_;
+  bool is_visiting_ = false;
+  std::optional<Error> error_;
 };
 
 }  // namespace
 
+void visit_expired_files(const PublishedFiles& files, std::span<const RetentionTask> tasks,
+                         const PublishedFiles::BatchVisitor& visitor, const RetentionOptions& options) {
+  if (!tasks.empty()) RetentionScan(files, visitor, options).run_tasks(tasks);
+}
+
 void visit_expired_files(const PublishedFiles& files, const CatalogQuery& query, const RetentionRule& rule,
-                         const PublishedFiles::BatchVisitor& visitor, const RetentionCallbacks& callbacks) {
-  const RetentionScan scan{files, rule, callbacks};
-  std::optional<Error> first_error;
-  for (const CatalogStream& stream : files.list_streams(query)) {
-    try {
-      if (scan.has_expired_file(stream)) scan.visit_expired_files(stream, visitor);
-    } catch (const Error& error) {
-      // A store can fail each request for one damaged object like an outage.
-      if (error.get_code() != ErrorCode::kUnavailable) throw;
-      callbacks.check_cancellation();
-      if (!first_error) first_error = error;
-    }
-  }
-  if (first_error) throw Error(*first_error);
+                         const PublishedFiles::BatchVisitor& visitor, const RetentionOptions& options) {
+  std::vector<RetentionTask> tasks;
+  for (CatalogStream& stream : files.list_streams(query)) tasks.push_back({std::move(stream), rule});
+  visit_expired_files(files, tasks, visitor, options);
+}
+
+std::optional<WallTime> find_next_expiring_time(const PublishedFiles& files, const RetentionTask& task) {
+  std::optional<WallTime> oldest_time;
+  if (!task.rule.published_before) return oldest_time;
+  visit_surplus_files(files, task, [&](const TransferStatus& file, std::uint64_t) {
+    const WallTime time = get_publication_time(file);
+    if (time >= *task.rule.published_before) oldest_time = std::min(time, oldest_time.value_or(time));
+    return true;
+  });
+  return oldest_time;
 }
 
 }  // namespace obt

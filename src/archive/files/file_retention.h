@@ -1,4 +1,4 @@
-// Selects the files that `obt prune` deletes.
+// Selects the files that `obt prune` and `obt retention` delete. Functions block and throw Error.
 #pragma once
 
 #include "archive/files/published_files.h"
@@ -11,16 +11,31 @@ struct RetentionRule {
   std::optional<WallTime> published_before;
 };
 
-struct RetentionCallbacks {
+struct RetentionTask {
+  CatalogStream stream;
+  RetentionRule rule;
+};
+
+// No two calls of these functions, or of the visitor, overlap.
+struct RetentionOptions {
   std::function<void()> check_cancellation = [] {};  // See PublishedFiles::verify_file().
   // For each damaged file that does not count toward kept_count. Such a file does not expire.
   std::function<void(const TransferStatus&, const std::string& reason)> report_damage = [](auto&&...) {};
+  int thread_count = 1;
 };
 
-// A push expires only behind rule.kept_count files that are complete and whose order is proven, the first of
-// which has passed verify_file(). Blocks and throws Error.
+inline constexpr int kRetentionThreadCount = 32;  // A stream's time is mostly the latency of the store.
+
+// A push expires only behind kept_count files that are complete and whose order is proven. One of them has
+// just been hashed, or two have not been written since their verification. The catalog only proposes files,
+// and a stream for which it proposes none costs no request to the store. A batch may have files of several
+// streams.
+void visit_expired_files(const PublishedFiles& files, std::span<const RetentionTask> tasks,
+                         const PublishedFiles::BatchVisitor& visitor, const RetentionOptions& options = {});
+// The same for each stream that `query` selects.
 void visit_expired_files(const PublishedFiles& files, const CatalogQuery& query, const RetentionRule& rule,
-                         const PublishedFiles::BatchVisitor& visitor,
-                         const RetentionCallbacks& callbacks = {});
+                         const PublishedFiles::BatchVisitor& visitor, const RetentionOptions& options = {});
+// The publication time of the oldest file that only rule.published_before keeps.
+std::optional<WallTime> find_next_expiring_time(const PublishedFiles& files, const RetentionTask& task);
 
 }  // namespace obt

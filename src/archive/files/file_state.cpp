@@ -136,9 +136,8 @@ void PublishedFiles::read_deletion_log() const {
   read_log_to_end(*store_, kDeletionLogKey, [this] { apply_new_deletions(); });
 }
 
-std::vector<StoredFileState> PublishedFiles::read_file_states(std::span<const TransferStatus> pushes,
-                                                              HashPolicy policy) const {
-  read_push_logs(pushes);
+std::vector<StoredFileState> PublishedFiles::inspect_objects(std::span<const TransferStatus> pushes,
+                                                             HashPolicy policy) const {
   std::vector<StoredFileState> states;
   states.reserve(pushes.size());
   std::vector<BlockingJob> jobs;
@@ -152,7 +151,13 @@ std::vector<StoredFileState> PublishedFiles::read_file_states(std::span<const Tr
     }
   }
   store_->run_jobs(jobs);
+  return states;
+}
 
+std::vector<StoredFileState> PublishedFiles::read_file_states(std::span<const TransferStatus> pushes,
+                                                              HashPolicy policy) const {
+  read_push_logs(pushes);
+  std::vector<StoredFileState> states = inspect_objects(pushes, policy);
   // A deletion is recorded before its removal, so this order never takes a deleted file for an absent one.
   read_deletion_log();
   for (StoredFileState& state : states) {

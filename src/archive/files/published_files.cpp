@@ -131,16 +131,15 @@ FilePage PublishedFiles::list_files(CatalogQuery query) const {
   return result;
 }
 
-void PublishedFiles::visit_stream(const CatalogStream& stream, Catalog::Freshness freshness,
-                                  const std::function<bool(std::vector<TransferStatus>)>& visitor) const {
+void PublishedFiles::visit_indexed_files(
+    const CatalogStream& stream, Catalog::Freshness freshness,
+    const std::function<bool(std::vector<TransferStatus>)>& visitor) const {
   std::uint64_t before_sequence = UINT64_MAX;
   for (std::size_t limit = 1;; limit = std::min(10 * limit, kMaximumBatchSize)) {
     std::vector<TransferStatus> files = catalog_.list_files(stream, before_sequence, limit, freshness);
     if (files.empty()) return;
     before_sequence = files.back().sequence;
-    mark_absent_files(files);
-    std::erase_if(files, std::mem_fn(&TransferStatus::is_deleted));
-    if (!files.empty() && !visitor(std::move(files))) return;
+    if (!visitor(std::move(files))) return;
   }
 }
 
@@ -210,7 +209,10 @@ std::vector<TransferStatus> PublishedFiles::list_latest_files(const CatalogQuery
           "may be newer: select one by its id, delete one, or push a newer file",
           file->path, to_string(file->id), other_file->path, to_string(other_file->id));
     }
-    visit_stream(stream, Catalog::Freshness::kCurrent, [&](std::vector<TransferStatus> files) {
+    visit_indexed_files(stream, Catalog::Freshness::kCurrent, [&](std::vector<TransferStatus> files) {
+      mark_absent_files(files);
+      std::erase_if(files, std::mem_fn(&TransferStatus::is_deleted));
+      if (files.empty()) return true;
       if (query.file_name.empty() || query.file_name == get_file_name(files.front()))
         latest_files.push_back(std::move(files.front()));
       return false;

@@ -35,6 +35,10 @@ class PublishedFiles {
   std::vector<StoredFileState> read_file_states(std::span<const TransferStatus> pushes,
                                                 HashPolicy policy = HashPolicy::kHashChangedObject) const;
 
+  // Only the inspection of the objects.
+  std::vector<StoredFileState> inspect_objects(std::span<const TransferStatus> pushes,
+                                               HashPolicy policy) const;
+
   void mark_absent_files(std::span<TransferStatus> files) const;  // Sets is_deleted.
   // Also of those that are too short, or whose path has the file of another push.
   void mark_incomplete_files(std::span<TransferStatus> files) const;
@@ -59,9 +63,10 @@ class PublishedFiles {
   void visit_vanished_files(CatalogQuery query, const BatchVisitor& visitor) const;
   // The deleted pushes that have an object at their paths again, as after a restore from a plain copy.
   FilePage list_reappeared_files(CatalogQuery query) const;
-  // Visits batches of existing files by descending sequence number, while `visitor` returns true.
-  void visit_stream(const CatalogStream& stream, Catalog::Freshness freshness,
-                    const std::function<bool(std::vector<TransferStatus>)>& visitor) const;
+  // Visits batches of the catalog's undeleted files by descending sequence number, while `visitor` returns
+  // true.
+  void visit_indexed_files(const CatalogStream& stream, Catalog::Freshness freshness,
+                           const std::function<bool(std::vector<TransferStatus>)>& visitor) const;
   // Streams the stored bytes, without verifying them. For a directory these are its tar archive's.
   void read_file(const TransferStatus& file, Range range, const ByteSink& sink) const;
   // Hashes the stored bytes. Returns why they are not intact, or an empty string. check_cancellation() is
@@ -70,11 +75,15 @@ class PublishedFiles {
 
   // In file_deletion.cpp.
   PulledFiles list_pulled_files() const;
-  // Throws kAlreadyExists if a pending pull reads one of them.
-  void delete_files(std::span<const TransferStatus> files, DeletionKind kind = DeletionKind::kRemoval) const;
+  // Throws kAlreadyExists if a pending pull reads one of them. confirm_deletion() may throw too. It is called
+  // after the end of the deletion log has been read, so it sees whatever preceded a fence_deletions().
+  void delete_files(
+      std::span<const TransferStatus> files, DeletionKind kind = DeletionKind::kRemoval,
+      const BlockingJob& confirm_deletion = [] {}) const;
   // Erases the files that a pull reads from `files` instead.
-  void delete_unpulled_files(std::vector<TransferStatus>& files,
-                             DeletionKind kind = DeletionKind::kRemoval) const;
+  void delete_unpulled_files(
+      std::vector<TransferStatus>& files, DeletionKind kind = DeletionKind::kRemoval,
+      const BlockingJob& confirm_deletion = [] {}) const;
   // Archive only. On return, each deletion is either in the catalog, or will see the existing restore claims.
   void fence_deletions() const;
   // Archive only. Applies every gateway's deletions to the catalog, and finishes the interrupted ones.
@@ -94,7 +103,7 @@ class PublishedFiles {
   DeletionRecord create_deletion_record(std::span<const TransferStatus> pushes, DeletionKind kind) const;
   // Returns the record's index. It updates `record` if other deletions precede it.
   std::uint64_t append_deletion_record(std::span<const TransferStatus> pushes, DeletionKind kind,
-                                       DeletionRecord& record) const;
+                                       DeletionRecord& record, const BlockingJob& confirm_deletion) const;
   DeletionRecord omit_needed_paths(DeletionRecord record) const;
   void delete_inbox_files(std::span<const TransferStatus> files, DeletionKind kind) const;
   void require_unpulled_files(std::span<const TransferStatus> files) const;

@@ -16,12 +16,6 @@ constexpr std::array<std::uint64_t, 3> kProbedDistances{4, 32, 512};
 constexpr std::uint64_t kMaximumIndex = 999'999'999'999;
 constexpr std::array kLogParentKeys{kPublicationLogsKey, kPullLogsKey, kFleetLogsKey};
 
-const AcceptedLog& get_accepted_log(const Epoch& epoch, const std::string& key) {
-  static const AcceptedLog kEmptyLog;
-  const auto entry = epoch.logs.find(key);
-  return entry == epoch.logs.end() ? kEmptyLog : entry->second;
-}
-
 // An I/O error counts as damage only if it repeats while the record's directory is readable.
 std::optional<Bytes> read_intact_record(ObjectStore& store, const std::string& key) {
   for (bool is_repeated = false;; is_repeated = true) {
@@ -38,6 +32,12 @@ std::optional<Bytes> read_intact_record(ObjectStore& store, const std::string& k
 }
 
 }  // namespace
+
+const AcceptedLog& get_accepted_log(const Epoch& epoch, const std::string& key) {
+  static const AcceptedLog kEmptyLog;
+  const auto entry = epoch.logs.find(key);
+  return entry == epoch.logs.end() ? kEmptyLog : entry->second;
+}
 
 std::string format_log_key(Direction direction, std::string_view node_name) {
   return fmt::format("{}/{}", direction == Direction::kPush ? kPublicationLogsKey : kPullLogsKey, node_name);

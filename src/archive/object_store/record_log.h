@@ -20,6 +20,7 @@ inline constexpr const char* kShardListsKey = "shard_lists";  // The records of 
 inline constexpr std::string_view kSnapshotSuffix = ".snapshot";
 
 std::string format_log_key(Direction direction, std::string_view node_name);
+const AcceptedLog& get_accepted_log(const Epoch& epoch, const std::string& key);
 bool is_log_key(const std::string& key);
 std::vector<std::string> list_log_keys(ObjectStore& store);  // Blocks and throws Error.
 

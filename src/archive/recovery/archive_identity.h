@@ -9,6 +9,8 @@
 namespace obt {
 
 inline constexpr const char* kEpochsKey = "identity/epochs";
+// `obt archive copy` trusts a destination that has this record, so a gateway removes it from its store.
+inline constexpr const char* kCopyCursorKey = "probes/copy-cursor";
 
 struct StoreIdentity {
   ArchiveIds ids;                       // Empty if the store is not formatted.

@@ -133,6 +133,7 @@ void ArchiveMonitor::run_probe(Probe& probe) {
   // At first, and after a failed write, the probe writes too: the store may be full or read-only.
   const std::uint64_t failed_write_count = store_.get_failed_write_count();
   if (checked_failure_count_ == failed_write_count || !probe.failed_receipts.empty()) return;
+  if (store.read_record(kCopyCursorKey)) store.remove_record(kCopyCursorKey);
   check_store(store, name_);
   store_.refill_reserve();
   if (failed_write_count > 0) check_free_space(store, name_);

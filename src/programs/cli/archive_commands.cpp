@@ -10,6 +10,7 @@
 #include "base/platform/system_random.h"
 #include "programs/cli/commands.h"
 #include "programs/cli/file_selector.h"
+#include "programs/cli/retention_commands.h"
 #include "programs/cli/shard_commands.h"
 #include "programs/cli/standard_output.h"
 #include "programs/cli/text_format.h"
@@ -80,16 +81,7 @@ ExitStatus run_prune(ClientSession& session, const PruneOptions& options) {
   if (const auto prefix = parse_shard_selector(session, options.selector);
       prefix && !options.selects_vanished)
     return prune_shards(session, *prefix, options.parameters, options.is_dry_run);
-  QueryParameters query = parse_selector(session, options.selector, options.parameters);
-  if (query.contains("sequence"))
-    throw UsageError(fmt::format("selector '{}' names one file; `obt rm` deletes it", options.selector));
-  // "$NODE/$STREAM" with an unset variable must not widen the deletion.
-  if (query["stream"].empty() && !options.selector.empty() &&
-      (!query.contains("node") || options.selector.ends_with('/'))) {
-    throw UsageError(fmt::format(
-        "selector '{}' names no stream: write NODE for all of a node's streams, or nothing for all",
-        options.selector));
-  }
+  QueryParameters query = parse_stream_selector(session, options.selector, options.parameters);
   if ((query["keep"].empty() && query["older_than"].empty()) != options.selects_vanished)
     throw UsageError("a retention rule needs --keep, --older-than or both; or --vanished alone");
   if (options.selects_vanished) query["vanished"] = "true";
@@ -118,16 +110,7 @@ void register_prune(Command command) {
   command.add_option("selector", &options.selector,
                      "NODE or NODE/STREAM; STREAM on an orbital node; by default all");
   command.add_option("--stream", &options.parameters["stream"], "Only this stream");
-  command
-      .add_option("--keep,--keep-latest", &options.parameters["keep"],
-                  "Keep the newest N files of each stream (default: 1)")
-      .set_value_name("N")
-      .set_validator(parse_integer<std::uint64_t>);
-  command
-      .add_option("--older-than", &options.parameters["older_than"],
-                  "Delete only files that have been visible for this long, such as 30d")
-      .set_value_name("DURATION")
-      .set_validator(parse_age);
+  add_retention_options(command, options.parameters);
   command.add_flag("--vanished", &options.selects_vanished,
                    "Record that the files which the store lacks were deleted deliberately");
   command.add_flag("--dry-run", &options.is_dry_run, "List the files without deleting them");

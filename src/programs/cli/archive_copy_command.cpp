@@ -18,6 +18,7 @@ namespace {
 struct CopyOptions {
   ArchiveConfig source;
   ArchiveConfig destination;
+  bool should_scrub = false;
 };
 
 std::optional<uid_t> find_owner(const Path& path) {
@@ -91,7 +92,8 @@ ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
       options.destination.store == std::filesystem::weakly_canonical(configured.store))
     check_restoring_user(global.load_cluster());
   migrate_archive(source);
-  const ArchiveCopyResult result = copy_archive(source, destination, migrate_archive);
+  const ArchiveCopyResult result = copy_archive(
+      source, destination, migrate_archive, options.should_scrub ? CopyMode::kScrub : CopyMode::kIncremental);
   for (const std::string& error : result.errors) fmt::print(stderr, "obt: not copied: {}\n", error);
   if (global.use_json) {
     print_json({{"copied_count", result.copied_count},
@@ -120,10 +122,10 @@ void register_archive_copy_command(Command archive) {
       .set_value_name("STORE");
   command.add_option("--from-endpoint", &options->source.endpoint, "The source's S3 endpoint")
       .set_value_name("URL");
+  command.add_flag("--scrub", &options->should_scrub, "Also read the whole destination, and repair it");
   command.set_footer(
-      "It needs no running node, copies what is new, and verifies each file of the destination.\nExample: "
-      "obt archive copy "
-      "/backup/archive");
+      "It needs no running node, and continues from the last copy to that destination.\n"
+      "Example: obt archive copy /backup/archive");
   command.set_action([options](const GlobalOptions& global) { return run_copy(*options, global); });
 }
 

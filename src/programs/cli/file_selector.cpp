@@ -78,6 +78,20 @@ QueryParameters parse_selector(ClientSession& session, const std::string& select
   return filters;
 }
 
+QueryParameters parse_stream_selector(ClientSession& session, const std::string& selector,
+                                      QueryParameters filters) {
+  QueryParameters query = parse_selector(session, selector, std::move(filters));
+  if (query.contains("sequence"))
+    throw UsageError(fmt::format("selector '{}' names one file; `obt rm` deletes it", selector));
+  // "$NODE/$STREAM" with an unset variable must not widen the deletion.
+  if (query["stream"].empty() && !selector.empty() && (!query.contains("node") || selector.ends_with('/'))) {
+    throw UsageError(fmt::format(
+        "selector '{}' names no stream: write NODE for all of a node's streams, or nothing for all",
+        selector));
+  }
+  return query;
+}
+
 std::string resolve_transfer_id(ClientSession& session, const std::string& selector) {
   if (is_transfer_id(selector)) return selector;
   const Json files =

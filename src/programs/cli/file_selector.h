@@ -14,6 +14,9 @@ bool is_transfer_id(std::string_view text);
 // Returns `filters` with the selector's components as parameters of /v1/files.
 QueryParameters parse_selector(ClientSession& session, const std::string& selector,
                                QueryParameters filters = {});
+// The same for a selector of the streams from which a command deletes. Throws UsageError for any other.
+QueryParameters parse_stream_selector(ClientSession& session, const std::string& selector,
+                                      QueryParameters filters);
 // Returns the id of the one transfer that the selector names. Throws kNotFound otherwise.
 std::string resolve_transfer_id(ClientSession& session, const std::string& selector);
 std::string format_selector(const Json& file);

@@ -1,6 +1,7 @@
 // An archive node: the destination of pushes, the source of pulls, and the operator's view of the fleet.
 #pragma once
 
+#include "archive/files/retention_enforcer.h"
 #include "archive/files/vanished_file_monitor.h"
 #include "archive/publication/gateway_store.h"
 #include "archive/recovery/outcome_reconciler.h"
@@ -137,6 +138,7 @@ class GatewayRole final : public TransferEndpoint {
   ChainService chains_{agent_.context, agent_.router, agent_.ledger, statuses_,
                        decommissions_, survey_,       publication_};
   RecoveredFiles recovered_files_;
+  RetentionEnforcer retention_;
   GatewayBases bases_;
   SpillCleaner spill_cleaner_;
   PullSource pulls_;

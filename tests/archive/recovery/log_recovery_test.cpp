@@ -142,10 +142,10 @@ TEST_F(RetentionTest, FileThatIsDeletedDuringItsHashDoesNotCountAsKept) {
 
 TEST_F(RetentionTest, NothingExpiresAfterACancelledRead) {
   add_statuses({stored, create_file(3, 2)});
-  const RetentionCallbacks callbacks{
+  const RetentionOptions options{
       .check_cancellation = [] { throw Error(ErrorCode::kUnavailable, "the client disconnected"); }};
   EXPECT_THROW(visit_expired_files(
-                   files, {.direction = Direction::kPush}, {}, [](const auto&) { ADD_FAILURE(); }, callbacks),
+                   files, {.direction = Direction::kPush}, {}, [](const auto&) { ADD_FAILURE(); }, options),
                Error);
 }
 

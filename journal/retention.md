@@ -1,0 +1,32 @@
+# Retention runs on each owner, and reads a file only as a last resort
+
+## Problem
+
+`prune` was one process that took the streams in turn. It hashed the newest file of each, wrote up to three deletion records for each, and probed every file that it deleted. With 20 ms of latency, 64 streams took 37 s.
+A `prune` with nothing to delete still made a request for each stream. And somebody had to run it.
+
+## What a deletion needs
+
+The promise is never to delete the last intact file. The [fingerprint](file-state.md#damage-that-keeps-the-length) shows that no program has written a file since its verification, but not that its sectors are sound.
+So a deletion needs two unchanged newer files, or one that has just been hashed. A file that stays only because of its age counts too, so `--older-than` alone rarely hashes.
+
+| Option | Verdict |
+|---|---|
+| Remember when each file was last hashed | Under `--keep 1`, each deletion has a new kept file, so it saves nothing. |
+| Trust the verification at publication, if it is recent | A clock would decide. |
+| Hash every changed file that is kept | After a restore all have changed, so `--keep 100` would read 100 files each time. It stops at the first intact one. |
+
+Streams are examined on 32 threads, and those that finish during one deletion share the next record. Fixed batches would make a verified file wait for the slowest hash of its batch.
+
+## The rules
+
+They are a log, so backups, the reserve of a full store and receipts cover them without new code.
+
+| Question | Chosen | Why |
+|---|---|---|
+| Several rules match | Only the most specific | As independent prunes, a general `--keep 1` would override each exception. |
+| A deletion is under way when its rule is removed | The command appends an empty deletion record, and a deletion reads the rules after the end of that log | It is the fence of restores. Without it, a long hash would delete minutes after the command. |
+| The store is restored | `archive accept` suspends the rules | A lost removal would otherwise delete what the admin meant to keep, before any command could prevent it. A listed problem and a full store are the smaller harm. |
+| Where are the cursors? | In memory: each node's log position, and each stream's newest file or next expiry | The deletion log and the catalog already store what is done. A restart costs one read of each owned log's end, and no request for a stream. Stored cursors would add a write to each round. |
+
+Rules do not cover shards. Their deletion asks every gateway for its pulls, and is no work of one owner.

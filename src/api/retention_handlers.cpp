@@ -1,0 +1,77 @@
+// Requests that manage the archive's standing retention rules.
+#include "api/handlers.h"
+#include "archive/files/retention_policies.h"
+
+namespace obt {
+namespace {
+
+std::shared_ptr<ObjectStore> open_retention_store(const ApiCall& call) {
+  const NodeConfig& node = call.node.get_self();
+  if (node.role != Role::kArchive)
+    throw Error(ErrorCode::kInvalidArgument,
+                "retention rules belong to the archive: call an archive node, not {}", node.name);
+  call.wait_until_caught_up(/*ends_if_store_is_full=*/true);
+  return call.node.open_file_store();
+}
+
+Json describe_retention_policy(const RetentionPolicies& policies, const RetentionScope& scope,
+                               const RetentionPolicy& policy) {
+  return {{"node", scope.node_name.empty() ? Json() : Json(scope.node_name)},
+          {"stream", scope.stream.empty() ? Json() : Json(scope.stream)},
+          {"keep", policy.kept_count},
+          {"older_than_s", policy.minimum_age ? Json(to_seconds(*policy.minimum_age)) : Json()},
+          {"is_suspended", policies.is_suspended(policy)}};
+}
+
+RetentionScope parse_retention_scope(const ApiCall& call) {
+  reject_empty_parameter(call.request.target);
+  const CatalogQuery query = call.get_page_query();
+  if (!query.stream.empty()) validate_stream_name(query.stream);
+  return {
+      call.get_published_files().resolve_node_spelling(get_parameter(call.query, "node"), query.node_name),
+      query.stream};
+}
+
+}  // namespace
+
+HttpResponse list_retention_policies(const ApiCall& call) {
+  const std::shared_ptr<ObjectStore> store = open_retention_store(call);
+  RetentionPolicies policies(*store);
+  policies.read_new_records();
+  Json rules = Json::array();
+  for (const auto& [scope, policy] : policies.get_policies()) {
+    if (scope.stream.empty() || call.token.covers_stream(scope.stream))
+      rules.push_back(describe_retention_policy(policies, scope, policy));
+  }
+  return make_json_response({{"rules", std::move(rules)}});
+}
+
+HttpResponse set_retention_policy(const ApiCall& call) {
+  const std::shared_ptr<ObjectStore> store = open_retention_store(call);
+  const RetentionScope scope = parse_retention_scope(call);
+  if (!call.query.contains("keep") && !call.query.contains("older_than"))
+    throw Error(ErrorCode::kInvalidArgument, "a retention rule needs keep, older_than or both");
+  RetentionPolicy policy{get_integer_parameter<std::uint64_t>(call.query, "keep", 1)};
+  if (call.query.contains("older_than"))
+    policy.minimum_age = parse_parameter(call.query, "older_than", parse_age);
+  if (policy.kept_count == 0 && policy.minimum_age.value_or(0s) == 0s)
+    throw Error(ErrorCode::kInvalidArgument,
+                "keep=0 without older_than would delete each file as it appears");
+  RetentionPolicies policies(*store);
+  policies.set_policy(scope, policy);
+  call.get_published_files().fence_deletions();
+  return make_json_response(describe_retention_policy(policies, scope, policies.get_policies().at(scope)));
+}
+
+HttpResponse remove_retention_policy(const ApiCall& call) {
+  const std::shared_ptr<ObjectStore> store = open_retention_store(call);
+  reject_empty_parameter(call.request.target);
+  // The rule's node may have left the fleet.
+  const RetentionScope scope{get_parameter(call.query, "node"), get_parameter(call.query, "stream")};
+  RetentionPolicies policies(*store);
+  const RetentionPolicy policy = policies.remove_policy(scope);
+  call.get_published_files().fence_deletions();
+  return make_json_response(describe_retention_policy(policies, scope, policy));
+}
+
+}  // namespace obt

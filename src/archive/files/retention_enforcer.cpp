@@ -1,0 +1,182 @@
+#include "archive/files/retention_enforcer.h"
+
+#include <ranges>
+
+#include "archive/files/catalog_indexer.h"
+
+namespace obt {
+namespace {
+
+constexpr ProblemKind kRetentionFailed{"retention_failed", Severity::kWarning};
+constexpr ProblemKind kRetentionSuspended{"retention_suspended", Severity::kWarning};
+constexpr ProblemKind kKeptFileDamaged{"kept_file_damaged", Severity::kCritical};
+constexpr Duration kEnforcementInterval = 5s;
+constexpr Duration kDamageCheckInterval = 10min;
+// No cursor shows that a pull has ended, or that another gateway has written a log of a former name.
+constexpr Duration kCursorLifetime = 1h;
+
+}  // namespace
+
+RetentionEnforcer::RetentionEnforcer(const NodeContext& context, const PeerTable& peers, Catalog& catalog,
+                                     std::shared_ptr<ObjectStore> store,
+                                     std::function<bool()> can_read_archive)
+    : context_(context),
+      peers_(peers),
+      catalog_(catalog),
+      store_(std::move(store)),
+      can_read_archive_(std::move(can_read_archive)),
+      job_(context.loop, context.problems,
+           {.problem_kind = kRetentionFailed,
+            .action = "apply the retention rules",
+            .maximum_retry_delay = 20s},
+           [this] { return prepare_enforcement(); }) {
+  job_.schedule_attempt(kEnforcementInterval);
+}
+
+JobAttempt RetentionEnforcer::prepare_enforcement() {
+  job_.schedule_attempt(kEnforcementInterval);
+  if (!can_read_archive_()) return {};
+  if (context_.get_time() >= reset_time_) {
+    reset_time_ = context_.get_time() + kCursorLifetime;
+    cursors_.clear();
+    log_names_.reset();
+  }
+  Assignment assignment{.time = context_.get_wall_time()};
+  if (!policies_.get_policies().empty()) {
+    const std::vector<NodeId> nodes = context_.cluster.list_nodes(Role::kOrbital);
+    const auto is_owned = [this](NodeId node) { return peers_.select_gateway(node) == context_.self; };
+    if (nodes.empty() || is_owned(nodes.front())) assignment.configured_names.emplace();
+    for (const NodeId node : nodes) {
+      if (is_owned(node)) assignment.node_names.insert(context_.get_name(node));
+      if (assignment.configured_names) assignment.configured_names->insert(context_.get_name(node));
+    }
+  }
+  return {[this, assignment] { enforce_policies(assignment); },
+          [this, position = policies_.get_position()] {
+            report_problems();
+            if (position != policies_.get_position()) job_.schedule_attempt();
+          }};
+}
+
+void RetentionEnforcer::enforce_policies(Assignment assignment) {
+  policies_.read_new_records();
+  if (std::exchange(applied_position_, policies_.get_position()) != policies_.get_position())
+    cursors_.clear();
+  if (assignment.configured_names) {
+    if (!log_names_) log_names_ = store_->list_children(kPublicationLogsKey);
+    for (const std::string& name : *log_names_) {
+      if (!assignment.configured_names->contains(name) && is_log_key(format_log_key(Direction::kPush, name)))
+        assignment.node_names.insert(name);
+    }
+  }
+  std::erase_if(cursors_, [&](const auto& entry) { return !assignment.node_names.contains(entry.first); });
+
+  NodeCursors next_cursors;
+  std::vector<BlockingJob> index_jobs;
+  for (const std::string& name : assignment.node_names) {
+    const NodeCursor& cursor = cursors_[name];
+    const std::optional<Receipt> log_end =
+        store_->find_log_registry()->find_receipt(format_log_key(Direction::kPush, name));
+    if (log_end == cursor.log_end && assignment.time < cursor.due_time) continue;
+    next_cursors[name] = {log_end, WallTime::max(), cursor.streams};
+    index_jobs.emplace_back([this, &name] { index_new_records(catalog_, *store_, name); });
+  }
+  try {
+    store_->run_jobs(index_jobs);
+  } catch (const Error&
+               error) {  // Retention must free a full disk, and an outdated catalog only keeps more files.
+    if (error.get_code() != ErrorCode::kStorageExhausted) throw;
+    for (NodeCursor& cursor : std::views::values(next_cursors)) cursor.due_time = assignment.time;
+  }
+  std::vector<RetentionTask> tasks;
+  for (auto& [name, cursor] : next_cursors) select_tasks(name, assignment.time, cursor, tasks);
+  run_tasks(tasks, next_cursors, assignment.time);
+  for (auto& [name, cursor] : next_cursors) {
+    for (const StreamCursor& stream : std::views::values(cursor.streams))
+      cursor.due_time = std::min(cursor.due_time, stream.due_time);
+    cursors_[name] = std::move(cursor);
+  }
+}
+
+void RetentionEnforcer::select_tasks(const std::string& node_name, WallTime now, NodeCursor& cursor,
+                                     std::vector<RetentionTask>& tasks) {
+  std::map<std::string, StreamCursor> previous_cursors = std::exchange(cursor.streams, {});
+  for (const CatalogStream& stream :
+       files_.list_streams({.node_name = node_name, .direction = Direction::kPush})) {
+    const RetentionPolicy* policy = policies_.find_policy(node_name, stream.name);
+    if (policy == nullptr) continue;
+    const std::vector<TransferStatus> newest_files =
+        catalog_.list_files(stream, UINT64_MAX, 1, Catalog::Freshness::kAny);
+    if (newest_files.empty()) continue;
+    StreamCursor& stream_cursor = cursor.streams[stream.name] = std::move(previous_cursors[stream.name]);
+    if (now < stream_cursor.due_time &&
+        (stream_cursor.ignores_new_files || stream_cursor.newest_sequence == newest_files.front().sequence))
+      continue;
+    stream_cursor = {newest_files.front().sequence};
+    tasks.push_back({stream, {policy->kept_count}});
+    if (policy->minimum_age) tasks.back().rule.published_before = now - *policy->minimum_age;
+  }
+}
+
+// A change of the policies is followed by PublishedFiles::fence_deletions(). So a deletion either precedes
+// the end of that command, or finds the change.
+void RetentionEnforcer::run_tasks(std::span<const RetentionTask> tasks, NodeCursors& cursors, WallTime now) {
+  const auto confirm_policies = [this, rebuild_count = catalog_.get_rebuild_count()] {
+    catalog_.check_rebuild_count(rebuild_count);
+    policies_.read_new_records();
+    if (policies_.get_position() != applied_position_)
+      throw Error(ErrorCode::kUnavailable, "they have changed");
+  };
+  const auto delete_batch = [&](std::vector<TransferStatus> files) {
+    files_.delete_unpulled_files(files, DeletionKind::kRemoval, confirm_policies);
+  };
+  const auto report_damage = [&](const TransferStatus& file, const std::string& reason) {
+    StreamCursor& cursor = cursors.at(file.node_name).streams.at(file.stream);
+    cursor.damage_reasons[file.path] = reason;
+    cursor.due_time = now + kDamageCheckInterval;
+  };
+  visit_expired_files(files_, tasks, delete_batch,
+                      {.report_damage = report_damage, .thread_count = kRetentionThreadCount});
+  for (const RetentionTask& task : tasks) {
+    StreamCursor& cursor = cursors.at(task.stream.node_name).streams.at(task.stream.name);
+    if (const std::optional<WallTime> time = find_next_expiring_time(files_, task)) {
+      cursor.due_time =
+          std::min(cursor.due_time, now + std::min(*time - *task.rule.published_before, kCursorLifetime));
+      cursor.ignores_new_files = cursor.damage_reasons.empty();
+    }
+  }
+}
+
+void RetentionEnforcer::report_problems() {
+  const std::string gateway_name = context_.get_name(context_.self);
+  std::set<std::string> obsolete_paths = std::exchange(damaged_paths_, {});
+  for (const NodeCursor& node : std::views::values(cursors_)) {
+    for (const StreamCursor& stream : std::views::values(node.streams)) {
+      for (const auto& [path, reason] : stream.damage_reasons) {
+        obsolete_paths.erase(path);
+        damaged_paths_.insert(path);
+        context_.problems.report_problem(
+            kKeptFileDamaged,
+            {.subject = path,
+             .message = fmt::format("retention keeps an older file in addition to {}: {}", path, reason),
+             .remedy =
+                 fmt::format("Restore it from a backup, or run: obt rm {} --node {}", path, gateway_name)});
+      }
+    }
+  }
+  for (const std::string& path : obsolete_paths) context_.problems.clear_problem(kKeptFileDamaged, path);
+
+  const auto suspended_count =
+      std::ranges::count_if(std::views::values(policies_.get_policies()),
+                            std::bind_front(&RetentionPolicies::is_suspended, &policies_));
+  if (suspended_count == 0) return context_.problems.clear_problem(kRetentionSuspended);
+  context_.problems.report_problem(
+      kRetentionSuspended,
+      {.message =
+           fmt::format("{} retention rules delete nothing, because the store may have lost a change to them "
+                       "before `obt archive accept`",
+                       suspended_count),
+       .remedy = "Set or remove each suspended rule of: obt retention list --node " + gateway_name});
+}
+
+}  // namespace obt

@@ -1,0 +1,63 @@
+// Applies the retention policies to the orbital nodes that this gateway owns. Ownership only divides the
+// work: any number of gateways may prune one stream. See journal/retention.md.
+#pragma once
+
+#include "archive/files/file_retention.h"
+#include "archive/files/retention_policies.h"
+#include "base/core/retried_job.h"
+#include "custody/messaging/peer_table.h"
+
+namespace obt {
+
+class RetentionEnforcer {
+ public:
+  // can_read_archive is false while the gateway catches up, or its store has a fault other than being full.
+  RetentionEnforcer(const NodeContext& context, const PeerTable& peers, Catalog& catalog,
+                    std::shared_ptr<ObjectStore> store, std::function<bool()> can_read_archive);
+
+ private:
+  // A stream is examined again only if it has a newer file, or when a time is reached.
+  struct StreamCursor {
+    std::uint64_t newest_sequence = 0;
+    WallTime due_time = WallTime::max();
+    bool ignores_new_files = false;                     // They cannot expire before due_time.
+    std::map<std::string, std::string> damage_reasons;  // By path.
+  };
+  struct NodeCursor {
+    std::optional<Receipt> log_end;
+    WallTime due_time;
+    std::map<std::string, StreamCursor> streams;
+  };
+  using NodeCursors = std::map<std::string, NodeCursor>;  // By name.
+  struct Assignment {
+    std::set<std::string> node_names;
+    // Set for one gateway, which also takes the logs of all other names: those of renamed and removed nodes.
+    std::optional<std::set<std::string>> configured_names;
+    WallTime time;
+  };
+
+  JobAttempt prepare_enforcement();
+  void report_problems();
+  // These three run on a worker thread.
+  void enforce_policies(Assignment assignment);
+  void select_tasks(const std::string& node_name, WallTime now, NodeCursor& cursor,
+                    std::vector<RetentionTask>& tasks);
+  void run_tasks(std::span<const RetentionTask> tasks, NodeCursors& cursors, WallTime now);
+
+  const NodeContext& context_;
+  const PeerTable& peers_;
+  Catalog& catalog_;
+  const std::shared_ptr<ObjectStore> store_;
+  const PublishedFiles files_{catalog_, store_};
+  const std::function<bool()> can_read_archive_;
+  std::set<std::string> damaged_paths_;
+  // The loop's thread reads these only between attempts.
+  RetentionPolicies policies_{*store_};
+  LogPosition applied_position_;
+  MonotonicTime reset_time_;
+  std::optional<std::vector<std::string>> log_names_;
+  NodeCursors cursors_;
+  RetriedJob job_;
+};
+
+}  // namespace obt
