@@ -59,5 +59,5 @@ A model that tested the change found that "from the log" meant "from the catalog
 | Read the log into the catalog before a node's first key is resolved | Chosen. A position in the database marks that, so it is lost together with the rows. While the journal still has every status, the mark needs no read. |
 
 **Cost.** A gateway with more than 100,000 statuses reads a node's log once, after a rebuild or the upgrade, and holds its keyed pulls in memory meanwhile. If that takes more than 5 s, the waiting requests are rejected.
-**Limits.** Old pulls without a key stay unlisted. An older copy of the database keeps its mark, so delete the file instead of restoring it.
+**Limits.** Old pulls without a key stay unlisted. An older copy of the database kept its mark; the mark now names the last gap between the database and the journal, so such a copy is completed too.
 **Test.** `KeyOfAnOldPullSurvivesTheLossOfTheCatalog`.

@@ -78,9 +78,23 @@ ListedState parse_listed_state(const ApiCall& call) {
              : ListedState::kVisible;
 }
 
-CatalogQuery parse_file_query(const ApiCall& call, bool frees_space = false) {
+// A listing needs only the publication logs that it covers, so it does not wait for the others.
+void wait_for_listed_logs(const ApiCall& call) {
+  const std::string name = to_lower_case(get_parameter(call.query, "node"));
+  call.wait_until_caught_up(/*ends_if_store_is_full=*/false, name.empty()
+                                                                 ? &NodeSnapshot::lists_all_files
+                                                                 : &NodeSnapshot::can_list_node_files);
+  const NodeSnapshot snapshot = call.get_snapshot();
+  if (name.empty() || !snapshot.can_list_node_files || snapshot.lists_all_files) return;
+  const std::shared_ptr<ObjectStore> store = call.node.open_file_store();
+  for (const std::string& log_name : store->list_children(kPublicationLogsKey)) {
+    if (to_lower_case(log_name) == name) index_new_records(call.node.get_catalog(), *store, log_name);
+  }
+  call.get_published_files().apply_new_deletions();
+}
+
+CatalogQuery parse_file_query(const ApiCall& call) {
   const Direction direction = get_inbound_direction(call.node.get_self());
-  call.wait_until_caught_up(frees_space);
   CatalogQuery query = call.get_page_query();
   query.direction = direction;
   if (direction == Direction::kPush)
@@ -172,6 +186,7 @@ HttpResponse make_file_listing(const ApiCall& call, JsonWriter document, std::ve
 HttpResponse list_files_with_retries(const ApiCall& call, int attempt_count) {
   const Catalog& catalog = call.node.get_catalog();
   const std::uint64_t rebuild_count = catalog.get_rebuild_count();
+  wait_for_listed_logs(call);
   CatalogQuery query = parse_file_query(call);
   std::string store_error = call.get_snapshot().store_error;
   FilePage page;
@@ -244,7 +259,13 @@ HttpResponse verify_content(const ApiCall& call) {
 }
 
 HttpResponse delete_file(const ApiCall& call) {
-  return delete_published_file(call, get_published_transfer(call));
+  TransferStatus file = get_published_transfer(call);
+  // The indexer checks for returned files only every few seconds, but a listing may already have this one.
+  if (file.is_missing && !file.is_deleted && confirm_returned_file(*call.node.open_file_store(), file)) {
+    file = copy_with_missing_flag(std::move(file), false);
+    call.node.run_on_engine([&](Engine& engine) { engine.get_catalog().amend_status(file); });
+  }
+  return delete_published_file(call, file);
 }
 
 HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& file) {
@@ -284,7 +305,8 @@ HttpResponse prune_files(const ApiCall& call) {
     rule.published_before = call.get_snapshot().time - parse_parameter(call.query, "older_than", parse_age);
   const bool is_dry_run = get_boolean_parameter(call.query, "dry_run");
   const std::uint64_t rebuild_count = call.node.get_catalog().get_rebuild_count();
-  const CatalogQuery query = parse_file_query(call, /*frees_space=*/!selects_vanished);
+  call.wait_until_caught_up(/*ends_if_store_is_full=*/!selects_vanished);
+  const CatalogQuery query = parse_file_query(call);
   // It must work on a full disk too, and an outdated catalog makes it keep more files, never fewer.
   refresh_catalog(call, query);
   const PublishedFiles published_files = call.get_published_files();

@@ -42,10 +42,10 @@ TransferStatus ApiCall::request_status(
   return std::get<TransferStatus>(std::move(reply));
 }
 
-void ApiCall::wait_until_caught_up(bool ends_if_store_is_full) const {
+void ApiCall::wait_until_caught_up(bool ends_if_store_is_full, bool NodeSnapshot::*sufficient_state) const {
   for (Duration elapsed = 0s;; elapsed += kCatchUpCheckInterval) {
     const NodeSnapshot snapshot = get_snapshot();
-    if (!snapshot.is_catching_up) return;
+    if (!snapshot.is_catching_up || (sufficient_state != nullptr && snapshot.*sufficient_state)) return;
     // In epoch 0, the catalog can only lack files. After `archive accept`, it can also list a file that is
     // truncated, or that another push has replaced.
     if (ends_if_store_is_full && snapshot.is_store_full && read_epoch_number(*node.open_file_store()) == 0)

@@ -1,5 +1,6 @@
 #include "archive/files/catalog_indexer.h"
 
+#include "archive/publication/commit_packs.h"
 #include "archive/publication/node_publisher.h"
 #include "archive/shards/shard_records.h"
 #include "archive/status/status_text.h"
@@ -77,11 +78,19 @@ void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_nam
   const RecordLog log = open_log(store, format_log_key(Direction::kPush, node_name));
   LogPosition position{.next_index = indices.begin, .epoch = store.find_log_registry()->get_epoch()->number};
   for (bool is_at_end = false; !is_at_end && position.next_index < indices.end;) {
-    LogSegment<CommitRecord> segment = log.read_records<CommitRecord>(position);
+    LogSegment<CommitRecord> segment;
+    segment.records = read_packed_commits(store, node_name, {position.next_index, indices.end});
+    segment.end = {.next_index = position.next_index + segment.records.size(), .epoch = position.epoch};
+    if (segment.records.empty()) segment = log.read_records<CommitRecord>(position);
     is_at_end = segment.is_at_end;
     if (is_at_end && segment.end == position) return;
     position = {segment.snapshot_index.value_or(segment.end.next_index), std::nullopt, segment.end.epoch};
-    for (; position.next_index > indices.end && !segment.records.empty(); --position.next_index)
+    // The next read starts at a pack.
+    const std::uint64_t surplus_count = position.next_index % kPackBatchCount;
+    const bool can_align = !is_at_end && !segment.snapshot_index && segment.records.size() > surplus_count;
+    const std::uint64_t end_index =
+        std::min(indices.end, position.next_index - (can_align ? surplus_count : 0));
+    for (; position.next_index > end_index && !segment.records.empty(); --position.next_index)
       segment.records.pop_back();
     CatalogChange change{.positions = {{format_log_source(node_name, position.epoch), position.next_index}}};
     for (const CommitRecord& commit : segment.records) add_rows(commit, node_name, store, change.rows);
@@ -186,9 +195,12 @@ void CatalogIndexer::run_tasks(const LogTasks& tasks, const Catalog::Visitor& vi
   store_->run_jobs(reads);
 }
 
-// It stays behind the publisher, which must be the first to report the outcome of a pending transfer.
+// It stays behind the publisher, which must be the first to report the outcome of a pending transfer. A new
+// disk has no such transfer.
 JobAttempt CatalogIndexer::prepare_indexing() {
-  if (!publisher_.has_read_logs()) {
+  const bool is_new_disk = !is_complete() && catalog_.get_last_serial() == 0 &&
+                           catalog_.get_counts().by_state[TransferState::kQueued] == 0;
+  if (!is_new_disk && !publisher_.has_read_logs()) {
     index_job_.schedule_attempt(kLogWaitInterval);
     return {};
   }
@@ -197,13 +209,13 @@ JobAttempt CatalogIndexer::prepare_indexing() {
   const bool lists_logs = is_scan || !callbacks_.empty();
   const auto tasks = std::make_shared<LogTasks>(std::exchange(tasks_, {}));
   std::set<std::string> followed_names;  // The publisher or the notices of other gateways cover them.
-  if (lists_logs) {
+  if (lists_logs && !is_new_disk) {
+    for (const NodeConfig& node : cluster_.nodes) {
+      if (!is_scan) followed_names.insert(node.name);
+    }
     for (const auto& [name, end_index] : publisher_.list_log_ends()) {
       followed_names.insert(name);
       if (end_index > 0) (*tasks)[name].end_index = end_index;
-    }
-    for (const NodeConfig& node : cluster_.nodes) {
-      if (!is_scan) followed_names.insert(node.name);
     }
   }
   const auto pending_ids = std::make_shared<std::vector<TransferId>>();

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "archive/publication/commit_packs.h"
 #include "archive/publication/log_assignment.h"
 #include "base/config/removed_node.h"
 
@@ -404,6 +405,7 @@ void NodePublisher::handle_segment(const BatchSegment& segment) {
   retry_delay_ = {};
   node_.writer.put_position(position_, reopened_epoch_);
   if (context_.is_inbox) trim_inbox_log();
+  if (!context_.is_inbox && segment.is_appended && position_.next_index % kPackBatchCount == 0) write_packs();
   if (!has_chain_update) return;
   node_.writer.put_chains(node_.chains);
   for (const auto& [name, stream] : streams_) enqueue_stream(name);
@@ -465,18 +467,34 @@ void NodePublisher::write_snapshot() {
       });
 }
 
-// The batches after the snapshot fill this node's share of the client's history.
+// The next call writes what this one omits.
+void NodePublisher::write_packs() {
+  const auto end = std::make_shared<LogPosition>(position_);
+  const Range indices{packed_end_.epoch == position_.epoch ? packed_end_.next_index : 0,
+                      position_.next_index};
+  context_.environment.loop.submit_work(
+      WorkLane::kRequest,
+      [this, end, indices] {
+        end->next_index = write_commit_packs(context_.object_store, node_.name, indices);
+      },
+      [this, end](const std::optional<Error>& error) {
+        if (error)
+          return spdlog::warn("cannot pack the publication log of {}: {}", node_.name, error->what());
+        packed_end_ = *end;
+      });
+}
+
+// The client finds the outcomes before the snapshot with load_outcomes().
 void NodePublisher::start_snapshot_search() {
   if (std::exchange(has_searched_snapshot_, true)) return;
-  const std::size_t node_count = context_.environment.cluster.list_nodes(Role::kOrbital).size();
-  const std::uint64_t batch_count =
-      context_.client.get_history_capacity() / std::max<std::size_t>(node_count, 1);
   const auto snapshot = std::make_shared<std::optional<SnapshotRecord>>();
-  submit_log_job([this, snapshot, batch_count,
-                  position = position_] { *snapshot = log_.find_snapshot(position, batch_count); },
-                 [this, snapshot] {
-                   if (*snapshot) replace_state(**snapshot);
-                 });
+  submit_log_job(
+      [this, snapshot, position = position_] {
+        *snapshot = log_.find_snapshot(position, /*history_batch_count=*/0);
+      },
+      [this, snapshot] {
+        if (*snapshot) replace_state(**snapshot);
+      });
 }
 
 // A gateway that only follows the log leaves the batch to others. If every gateway repeated a slow batch,

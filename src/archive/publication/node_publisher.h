@@ -67,6 +67,7 @@ class NodePublisher {
   void apply_decision(const Decision& decision, bool is_appended = false);
   SnapshotRecord create_snapshot() const;
   void write_snapshot();
+  void write_packs();
   void start_snapshot_search();
   void wait_for_open_batch();
   // Calls `on_success` unless `work` throws, in which case the log stays busy for a retry delay.
@@ -88,6 +89,7 @@ class NodePublisher {
   std::uint64_t reopened_epoch_ = 0;
   std::uint64_t reported_epoch_ = 0;  // The argument of reopen_log().
   std::uint64_t trimmed_index_ = 0;
+  LogPosition packed_end_;
   std::map<std::string, StreamCursor> cursors_;
   ChainPublisher chain_publisher_;
   std::map<std::string, StreamPublisher> streams_;  // Those with pending transfers.

@@ -70,9 +70,7 @@ class PublisherClient {
   // The log has these batches from `start` on. The call precedes those of handle_outcome() for them.
   virtual void handle_batches(NodeId /*orbital_node*/, const std::string& /*node_name*/,
                               const LogPosition& /*start*/, const BatchSegment& /*segment*/) {}
-  // How many recent outcomes has_outcome() knows. Older decisions in the logs may go unreported.
-  virtual std::size_t get_history_capacity() const { return 0; }
-  // Calls back once has_outcome() covers `ids`, however old their decisions are.
+  // Calls back once has_outcome() covers `ids`. The decisions before a snapshot may go unreported.
   virtual void load_outcomes(const std::vector<TransferId>& /*ids*/, const std::function<void()>& callback) {
     callback();
   }

@@ -57,6 +57,8 @@ class Catalog {
   // The nodes with a push whose status in memory differs from an outcome that apply_change() has stored.
   std::set<NodeId> take_outdated_nodes();
   std::uint64_t get_deletion_count() const { return deletion_count_; }  // That this process has applied.
+  // The database was older than the journal's oldest record, and may lack final statuses up to this serial.
+  std::uint64_t get_gap_serial() const { return gap_serial_; }
   // How often a corrupt database was replaced by one that has only the recent statuses.
   std::uint64_t get_rebuild_count() const { return rebuild_count_; }
 
@@ -134,6 +136,7 @@ class Catalog {
   mutable std::shared_mutex database_mutex_;  // Exclusive while database_ is replaced.
   mutable std::unique_ptr<CatalogDatabase> database_;
   mutable std::atomic<std::uint64_t> rebuild_count_ = 0;
+  mutable std::atomic<std::uint64_t> gap_serial_ = 0;
   std::atomic<std::uint64_t> deletion_count_ = 0;
   mutable std::mutex write_mutex_;  // Orders the changes of the database and of written_counts_.
 

@@ -17,6 +17,7 @@ constexpr std::size_t kRecordsPerTransaction = 8192;
 // ages.
 constexpr const char* kSerialSource = "journal_serial";
 constexpr const char* kChecksumSource = "journal_checksum";
+constexpr const char* kGapSource = "journal_gap";
 
 // SQLite recovers a damaged write-ahead log by dropping its last transactions, without an error.
 void check_stored_serial(CatalogDatabase& database, std::uint64_t written_serial) {
@@ -73,10 +74,15 @@ void Catalog::open_database() const {
   auto database = std::make_unique<CatalogDatabase>(options_.database_path);
   const std::uint64_t serial = database->read_position(kSerialSource);
   const std::uint64_t checksum = database->read_position(kChecksumSource);
+  const std::uint64_t gap_serial = database->read_position(kGapSource);
   CatalogCounts counts = database->read_counts();
   database_ = std::move(database);
   const auto lock = acquire_lock();
   written_serial_ = recent_statuses_.compute_checksum(serial) == checksum ? serial : 0;
+  recent_statuses_.visit_records(0, [&](const StatusRecord& oldest) {
+    gap_serial_ = std::max(gap_serial, oldest.serial - 1 > written_serial_ ? oldest.serial - 1 : 0);
+    return false;
+  });
   written_counts_ = std::move(counts);
   unwritten_counts_ = {};
   unwritten_states_.clear();
@@ -154,6 +160,7 @@ void Catalog::write_records(CatalogDatabase& database) const {
     }
     auto lock = acquire_lock();
     change.positions = {{kSerialSource, serial},
+                        {kGapSource, gap_serial_},
                         {kChecksumSource, recent_statuses_.compute_checksum(serial)}};
     lock.unlock();
     database.apply_change(change);

@@ -48,9 +48,9 @@ void register_lab_generate_command(Command lab) {
     command.add_option(name, target, description).show_default();
   };
   add_option("--seed", &options.seed, "Selects the geometry, drift, traffic and faults");
-  add_option("--orbital-count", &options.orbital_count, "Orbital nodes, up to 1024");
-  add_option("--station-count", &options.station_count, "Stations, up to 128");
-  add_option("--archive-count", &options.archive_count, "Archive nodes, up to 8");
+  add_option("--orbital-count", &options.orbital_count, "Orbital nodes, up to 4096");
+  add_option("--station-count", &options.station_count, "Stations, up to 256");
+  add_option("--archive-count", &options.archive_count, "Archive nodes, up to 32");
   add_option("--antennas-per-station", &options.antennas_per_station, "Simultaneous contacts of one station");
   add_option("--duration", &arguments->duration, "Scenario time, such as 90s or 7d");
   add_option("--time-scale", &options.time_scale, "Seconds of orbital motion in one second of scenario time");

@@ -204,6 +204,8 @@ class NodeEngine final : public Engine {
     summaries.front().problems = problems_.list_problems(kMaximumProblemExampleCount);
     const ArchiveObstacle obstacle =
         archive_monitor_ ? archive_monitor_->get_obstacle().value_or(ArchiveObstacle()) : ArchiveObstacle();
+    auto* gateway = dynamic_cast<GatewayRole*>(role_.get());
+    const bool is_identified = gateway != nullptr && archive_monitor_->is_store_identified();
     return {.time = agent_.get_wall_time(),
             .plan = agent_.context.plan,
             .nodes = std::move(summaries),
@@ -224,6 +226,8 @@ class NodeEngine final : public Engine {
                          {"invalid_messages", counters.invalid_messages}},
             .is_catching_up =
                 role_->is_catching_up() || (archive_monitor_ && !archive_monitor_->is_store_identified()),
+            .lists_all_files = is_identified && gateway->get_publication().lists_all_files(),
+            .can_list_node_files = is_identified && gateway->get_publication().get_recovery().is_finished(),
             .store_error = obstacle.message,
             .is_store_full = obstacle.is_store_full};
   }

@@ -55,8 +55,12 @@ struct NodeSnapshot {
   RejectedPacketCounts rejected_packets;
   std::map<std::string, std::uint64_t> counters;  // Monotonic, by name, such as "repair_bytes".
   bool is_catching_up = false;  // The catalog may lack files that were published before this process started.
-  std::string store_error;      // Why an archive node cannot use its store.
-  bool is_store_full = false;   // That is the only cause.
+  // An archive node that is catching up may already list some files: all, or those of a node after it has
+  // read that node's log.
+  bool lists_all_files = false;
+  bool can_list_node_files = false;
+  std::string store_error;     // Why an archive node cannot use its store.
+  bool is_store_full = false;  // That is the only cause.
 };
 
 // Call it on the loop's thread only. Methods throw Error for invalid arguments or the wrong role. A

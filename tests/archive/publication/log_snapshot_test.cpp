@@ -1,7 +1,8 @@
 // A gateway that is far behind starts from a snapshot of the publication log.
 #include <gmock/gmock.h>
 
-#include "archive/publication/publication_log.h"
+#include "archive/object_store/record_format.h"
+#include "archive/publication/commit_packs.h"
 #include "archive/publication/simulated_machine.h"
 
 namespace obt {
@@ -12,7 +13,7 @@ namespace {
 class LogSnapshotTest : public testing::Test, protected SimulatedMachine {
  protected:
   static constexpr std::uint64_t kFirstNumber = 10;
-  static constexpr std::uint64_t kFileCount = kHistoryBatchCount + 2 * kSnapshotInterval;
+  static constexpr std::uint64_t kFileCount = 2 * kSnapshotInterval + 10;
   static constexpr std::uint64_t kEndNumber = kFirstNumber + kFileCount;
 
   void SetUp() override {
@@ -43,8 +44,7 @@ TEST_F(LogSnapshotTest, NewGatewaySkipsOldBatchesAndKeepsEveryStreamInOrder) {
   gateway->deliver_transfer(make_transfer(kEndNumber, kFileCount));
   for (const std::uint64_t number : {1, 5}) gateway->deliver_transfer(make_idle_transfer(number));
   scheduler.run_for(2s);
-  EXPECT_GE(gateway->outcomes.size(), kHistoryBatchCount);
-  EXPECT_LT(gateway->outcomes.size(), kHistoryBatchCount + kSnapshotInterval);
+  EXPECT_LT(gateway->outcomes.size(), kSnapshotInterval);
   EXPECT_EQ(gateway->outcomes.at({kEndNumber, 0}).sequence, kFileCount + 1);
   EXPECT_EQ(gateway->outcomes.at({1, 0}).sequence, 1U);
   EXPECT_EQ(gateway->outcomes.at({4, 0}).state, TransferState::kAbandoned);
@@ -75,6 +75,37 @@ TEST_F(LogSnapshotTest, ReadsEveryBatchIfTheSnapshotsAreMissingOrCorrupt) {
   const auto gateway = start_process(kSecondGateway);
   scheduler.run_for(2s);
   EXPECT_EQ(gateway->outcomes.size(), kFileCount + 3);
+}
+
+TEST_F(LogSnapshotTest, PacksHaveTheCommitsOfTheLog) {
+  const auto gateway = start_process(kSecondGateway);
+  ObjectStore& store = *gateway->archive->get_object_store();
+  const std::vector<CommitRecord> commits = read_packed_commits(store, "sat", {kPackBatchCount, UINT64_MAX});
+  ASSERT_EQ(commits.size(), 2 * kSnapshotInterval - kPackBatchCount);
+  for (std::uint64_t index = kPackBatchCount; const CommitRecord& commit : commits)
+    EXPECT_EQ(encode_record(commit), RecordLog(store, "records/sat").read_record(index++));
+}
+
+TEST_F(LogSnapshotTest, PacksEndAtDamageAndAreIgnoredIfTheLogDiffers) {
+  const auto gateway = start_process(kSecondGateway);
+  ObjectStore& store = *gateway->archive->get_object_store();
+  disk.flip_bit(fmt::format("/archive/packs/sat/{:012}", 2 * kPackBatchCount), 10);
+  EXPECT_EQ(read_packed_commits(store, "sat", {0, UINT64_MAX}).size(), 2 * kPackBatchCount);
+  store.replace_record(RecordLog(store, "records/sat").format_key(2 * kPackBatchCount - 1),
+                       encode_record(CommitRecord()));
+  EXPECT_THAT(read_packed_commits(store, "sat", {0, UINT64_MAX}), testing::IsEmpty());
+}
+
+TEST_F(LogSnapshotTest, GatewayPacksALogThatHasNoPacks) {
+  disk.remove_path("/archive/packs");
+  const auto gateway = start_process(kFirstGateway);
+  for (std::uint64_t number = kEndNumber; number < kEndNumber + kPackBatchCount; ++number) {
+    const TestTransfer transfer = make_transfer(number, number - kFirstNumber);
+    gateway->deliver_transfer(transfer);
+    ASSERT_TRUE(gateway->wait_for_outcome(transfer));
+  }
+  scheduler.run_for(1s);
+  EXPECT_EQ(list_names("/archive/packs/sat").size(), 2 * kSnapshotInterval / kPackBatchCount + 1);
 }
 
 TEST_F(LogSnapshotTest, ContinuesAfterTheBatchesBehindASnapshotExpire) {

@@ -13,7 +13,6 @@ inline constexpr NodeId kOrbitalNode = 1;  // Publishes to its inbox.
 inline constexpr NodeId kFirstGateway = 2;
 inline constexpr NodeId kSecondGateway = 3;
 inline constexpr ChainId kFirstChain{1};
-inline constexpr std::uint64_t kHistoryBatchCount = 2048;
 inline constexpr std::uint64_t kLinkedPayloadBytes = 300 * kKibibyte;  // Large enough to get its own file.
 
 // Data directories are ROOT/sat, ROOT/first and ROOT/second.
@@ -48,7 +47,6 @@ class PublisherProcess final : public PublisherClient {
 
   void handle_outcome(const PublicationOutcome& outcome) override;
   bool has_outcome(const TransferId& id) const override { return outcomes.contains(id); }
-  std::size_t get_history_capacity() const override { return kHistoryBatchCount; }
   bool is_owner(NodeId /*orbital_node*/) const override { return owns_orbital_node; }
   void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) override;
   void handle_failure(const TransferId& id, const std::string& reason) override { failures[id] = reason; }

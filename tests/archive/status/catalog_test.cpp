@@ -150,6 +150,25 @@ TEST_F(CatalogTest, ServesStatusesThatHaveLeftMemory) {
   EXPECT_EQ(catalog->get_counts().by_state[TransferState::kVisible], 5);
 }
 
+TEST_F(CatalogTest, RemembersThatARestoredDatabaseWasOlderThanTheJournal) {
+  const Path old_path = directory.get_path() / "old.sqlite";
+  const auto copy_database = [this](const Path& source, const Path& destination) {
+    catalog.reset();
+    std::filesystem::copy_file(source, destination, std::filesystem::copy_options::overwrite_existing);
+    restart_node(/*recent_count=*/2);
+  };
+  publish_files({1});
+  copy_database(database_path, old_path);
+  publish_files({2, 3, 4, 5});
+  restart_node(/*recent_count=*/2);
+  EXPECT_EQ(catalog->get_gap_serial(), 0U);
+  copy_database(old_path, database_path);
+  EXPECT_EQ(catalog->get_gap_serial(), 3U);
+  publish_files({6});
+  restart_node(/*recent_count=*/2);
+  EXPECT_EQ(catalog->get_gap_serial(), 3U);
+}
+
 TEST_F(CatalogTest, AcceptsACursorOfAnotherDiskOnlyAfterTheSameEvents) {
   publish_files({1, 2, 3});
   const std::uint64_t first_cursor = get_cursor(*catalog, 1);

@@ -34,9 +34,9 @@ std::uint32_t get_traffic_weight(std::uint32_t node_index) {
 }
 
 void validate_options(const GeneratorOptions& options) {
-  check_range("orbital_count", options.orbital_count, 1, 1024);
-  check_range("station_count", options.station_count, 1, 128);
-  check_range("archive_count", options.archive_count, 1, 8);
+  check_range("orbital_count", options.orbital_count, 1, 4096);
+  check_range("station_count", options.station_count, 1, 256);
+  check_range("archive_count", options.archive_count, 1, 32);
   check_range("antennas_per_station", options.antennas_per_station, 1, 100);
   check_range("time_scale", options.time_scale, 1, 1000);
   check_range("bandwidth_scale", options.bandwidth_scale, 1e-5, 10);

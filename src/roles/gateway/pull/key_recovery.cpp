@@ -64,10 +64,12 @@ void recover_keyed_pulls(Catalog& catalog, const RecordLog& log, const LogPositi
                          const NodeConfig& orbital_node) {
   const std::uint64_t rebuild_count = catalog.get_rebuild_count();
   const std::string source = fmt::format("pull_keys/{}", orbital_node.id);
-  if (catalog.read_position(source) != 0) return;
+  const std::uint64_t recovered_mark = catalog.read_position(source);
+  const std::uint64_t mark = catalog.get_gap_serial() + 1;
+  if (recovered_mark >= mark) return;
   const std::vector<StatusRecord> oldest_records = catalog.list_recent_events(0, 1);
   if (oldest_records.empty() || oldest_records.front().serial == 1) {  // The journal has every status.
-    try_write([&] { catalog.apply_change({.positions = {{source, 1}}}); });
+    try_write([&] { catalog.apply_change({.positions = {{source, mark}}}); });
     return;
   }
   CatalogChange change;
@@ -80,7 +82,7 @@ void recover_keyed_pulls(Catalog& catalog, const RecordLog& log, const LogPositi
     if (change.rows.size() == kRecoveredRowsPerChange) catalog.apply_change(std::exchange(change, {}));
   }
   catalog.check_rebuild_count(rebuild_count);
-  change.positions = {{source, 1}};
+  change.positions = {{source, mark}};
   catalog.apply_change(change);
 }
 

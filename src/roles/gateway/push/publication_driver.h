@@ -25,7 +25,8 @@ class PublicationDriver final : private PublisherClient {
   Publisher& get_publisher() const { return *publisher_; }
   CatalogIndexer& get_indexer() { return indexer_; }
   const LogRecovery& get_recovery() const { return recovery_; }
-  bool is_catching_up() const { return !indexer_.is_complete() || !recovery_.is_finished(); }
+  bool is_catching_up() const { return !lists_all_files() || !publisher_->has_read_logs(); }
+  bool lists_all_files() const { return indexer_.is_complete() && recovery_.is_finished(); }
   ReleaseGate& get_release_gate() { return release_gate_; }
   // Whether the gateway takes no data of the transfer: it is final, and its file is not logged as missing.
   bool has_outcome(const TransferId& id) const override;
@@ -62,7 +63,6 @@ class PublicationDriver final : private PublisherClient {
   }
   void handle_batches(NodeId orbital_node, const std::string& node_name, const LogPosition& start,
                       const BatchSegment& segment) override;
-  std::size_t get_history_capacity() const override { return kRecentStatusCount; }
   void load_outcomes(const std::vector<TransferId>& ids, const std::function<void()>& callback) override;
   std::uint64_t get_missing_sequence(const TransferId& id) const override {
     return catalog_.find_status(id).value_or(TransferStatus()).sequence;
