@@ -7,7 +7,7 @@ and one thread read every commit again for the catalog. A year of checkpoints is
 
 | First `ls` of a new gateway; MinIO with 20 ms added, four shared cores | Before | After |
 |---|---|---|
-| 48 satellites with a year each (140,160 files): the newest 1,000 of the fleet | OLDYEAR | 8.5 and 10.0 s, in 21,000 requests and 140 MiB |
+| 48 satellites with a year each (140,160 files): the newest 1,000 of the fleet | None after 108 s and 149,000 requests | 8.5 and 10.0 s, in 21,000 requests and 140 MiB |
 | The same: all files of one satellite; its `latest` | | 8.5 s; 11.3 s |
 | 128 satellites with 20 files each, pushed by real nodes | 26.2 s | SMALL |
 

@@ -124,14 +124,14 @@ bool has_deleted_pushes(const Catalog& catalog, const std::string& node_name) {
 
 CatalogIndexer::CatalogIndexer(EventLoop& loop, ProblemRegistry& problems, Catalog& catalog,
                                std::shared_ptr<ObjectStore> store, Publisher& publisher,
-                               const ClusterConfig& cluster, std::string gateway_name)
+                               const ClusterConfig& cluster, std::string gateway_name, OutcomeHandler handle_outcome)
     : loop_(loop),
       problems_(problems),
       catalog_(catalog),
       store_(std::move(store)),
       publisher_(publisher),
       cluster_(cluster),
-      gateway_name_(std::move(gateway_name)),
+      gateway_name_(std::move(gateway_name)), handle_outcome_(std::move(handle_outcome)),
       index_job_(loop, problems, create_retry_options(kPublicationLogsKey, "index the publication logs"),
                  [this] { return prepare_indexing(); }),
       removal_job_(loop, problems,
@@ -246,10 +246,10 @@ JobAttempt CatalogIndexer::prepare_indexing() {
     }
     const std::vector callbacks(callbacks_.begin(), callbacks_.begin() + callback_count);
     callbacks_.erase(callbacks_.begin(), callbacks_.begin() + callback_count);
-    const auto run_callbacks = [callbacks] {
+    const auto run_callbacks = [this, callbacks, pending_ids] {
+      for (const TransferId& id : *pending_ids) handle_outcome_(id);
       for (const auto& callback : callbacks) callback();
     };
-    // No publisher has reported these outcomes.
     pending_ids->empty() ? run_callbacks() : catalog_.load_statuses(*pending_ids, run_callbacks);
   };
   const auto handle_failure = [this, tasks](const Error&) {

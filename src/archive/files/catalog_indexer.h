@@ -16,9 +16,11 @@ std::uint64_t read_indexed_end(const Catalog& catalog, ObjectStore& store, const
 
 class CatalogIndexer {
  public:
+  // The transfer was pending, and the catalog now has its outcome, which no publisher may report.
+  using OutcomeHandler = std::function<void(const TransferId&)>;
+
   CatalogIndexer(EventLoop& loop, ProblemRegistry& problems, Catalog& catalog,
-                 std::shared_ptr<ObjectStore> store, Publisher& publisher, const ClusterConfig& cluster,
-                 std::string gateway_name);
+                 std::shared_ptr<ObjectStore> store, Publisher& publisher, const ClusterConfig& cluster, std::string gateway_name, OutcomeHandler handle_outcome);
 
   // False until a new or rebuilt catalog has every file.
   bool is_complete() const { return indexed_rebuild_count_ == catalog_.get_rebuild_count(); }
@@ -58,6 +60,7 @@ class CatalogIndexer {
   Publisher& publisher_;
   const ClusterConfig& cluster_;
   const std::string gateway_name_;
+  const OutcomeHandler handle_outcome_;
   const PublishedFiles files_{catalog_, store_};
   std::optional<std::uint64_t> indexed_rebuild_count_;
   std::vector<std::function<void()>> callbacks_;

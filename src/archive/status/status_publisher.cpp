@@ -149,6 +149,14 @@ TransferId StatusPublisher::publish_refusal(TransferStatus status) {
   return id;
 }
 
+void StatusPublisher::adopt_final_status(const TransferId& id) {
+  if (!catalog_.has_final_status(id)) return;
+  const TransferStatus status = *catalog_.find_status(id);
+  track_blockage(status);
+  final_observers.notify_observers(status);
+  answer_waiting_callers(id);
+}
+
 void StatusPublisher::publish_outcome(const PublicationOutcome& outcome) {
   publish_final_status(describe_outcome(outcome), outcome.time);
 }

@@ -34,6 +34,7 @@ class StatusPublisher {
   void publish_final_status(TransferStatus status, WallTime final_time);
   // Returns the id of the refusal. A push that repeats its stream's latest refusal only updates that one.
   TransferId publish_refusal(TransferStatus status);
+  void adopt_final_status(const TransferId& id);  // Catalog::load_statuses() has replaced a pending one.
   void publish_outcome(const PublicationOutcome& outcome);
   void finalize_status(TransferStatus status, TransferState state, std::uint64_t sequence, WallTime time);
   // Calls back with the transfer's status once all changes so far are durable.

@@ -23,7 +23,10 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
       publisher_(std::make_unique<Publisher>(environment, static_cast<PublisherClient&>(*this),
                                              archive.get_object_store())),
       indexer_(context.loop, context.problems, catalog, archive.get_object_store(), *publisher_,
-               context.cluster, context.get_name(context.self)),
+               context.cluster, context.get_name(context.self), [this](const TransferId& id) {
+ statuses_.adopt_final_status(id);
+ request_release(id);
+ }),
       recovery_(context, monitor, catalog, archive.get_object_store(), *publisher_),
       release_gate_(context, ledger, catalog, statuses, monitor, archive.get_object_store(),
                     std::bind_front(&PublicationDriver::handle_file_state, this)) {
