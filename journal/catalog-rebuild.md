@@ -9,7 +9,6 @@ and one thread read every commit again for the catalog. A year of checkpoints is
 |---|---|---|
 | 48 satellites with a year each (140,160 files): the newest 1,000 of the fleet | None after 108 s and 149,000 requests | 8.5 and 10.0 s, in 21,000 requests and 140 MiB |
 | The same: all files of one satellite; its `latest` | | 8.5 s; 11.3 s |
-| 128 satellites with 20 files each, pushed by real nodes | 26.2 s | SMALL |
 
 `benchmarks/archive_history.cpp` writes the year.
 
@@ -17,7 +16,7 @@ and one thread read every commit again for the catalog. A year of checkpoints is
 
 | Change | Gain, from request counts |
 |---|---|
-| Logs are indexed concurrently | The time was the sum over all logs. This is the whole gain of the last row. |
+| Logs are indexed concurrently | The time was the sum over all logs: 26 s for 128 logs of 20 files. |
 | Packs: one record with 64 commits | 2,920 requests for a year's log become about 100. Writing them costs one `GET` for each commit. |
 | A publisher starts at the last snapshot, and replays no history | 100,000 requests become 128 for each log. Older outcomes were already looked up in the catalog. |
 | A listing waits for neither publishers nor pull logs, and that of one node only for its log | Its time no longer depends on the number of satellites, but only on the store's latency under the rebuild's load. |

@@ -124,14 +124,16 @@ bool has_deleted_pushes(const Catalog& catalog, const std::string& node_name) {
 
 CatalogIndexer::CatalogIndexer(EventLoop& loop, ProblemRegistry& problems, Catalog& catalog,
                                std::shared_ptr<ObjectStore> store, Publisher& publisher,
-                               const ClusterConfig& cluster, std::string gateway_name, OutcomeHandler handle_outcome)
+                               const ClusterConfig& cluster, std::string gateway_name,
+                               OutcomeHandler handle_outcome)
     : loop_(loop),
       problems_(problems),
       catalog_(catalog),
       store_(std::move(store)),
       publisher_(publisher),
       cluster_(cluster),
-      gateway_name_(std::move(gateway_name)), handle_outcome_(std::move(handle_outcome)),
+      gateway_name_(std::move(gateway_name)),
+      handle_outcome_(std::move(handle_outcome)),
       index_job_(loop, problems, create_retry_options(kPublicationLogsKey, "index the publication logs"),
                  [this] { return prepare_indexing(); }),
       removal_job_(loop, problems,

@@ -20,7 +20,8 @@ class CatalogIndexer {
   using OutcomeHandler = std::function<void(const TransferId&)>;
 
   CatalogIndexer(EventLoop& loop, ProblemRegistry& problems, Catalog& catalog,
-                 std::shared_ptr<ObjectStore> store, Publisher& publisher, const ClusterConfig& cluster, std::string gateway_name, OutcomeHandler handle_outcome);
+                 std::shared_ptr<ObjectStore> store, Publisher& publisher, const ClusterConfig& cluster,
+                 std::string gateway_name, OutcomeHandler handle_outcome);
 
   // False until a new or rebuilt catalog has every file.
   bool is_complete() const { return indexed_rebuild_count_ == catalog_.get_rebuild_count(); }

@@ -130,13 +130,14 @@ void NodePublisher::refresh_outcomes(std::function<void()> callback) {
   request_update();
 }
 
-void NodePublisher::apply_batch(const LogPosition& start, const LogPosition& end, CommitRecord commit) {
+void NodePublisher::apply_batch(const LogPosition& start, const LogPosition& end,
+                                const CommitRecord& commit) {
   if (end == position_) return;
   if (start != position_ || !is_caught_up_ || is_log_busy_) return refresh_outcomes();
   BatchSegment segment;
   segment.end = end;
   segment.is_at_end = true;
-  segment.records.push_back(std::move(commit));
+  segment.records = {commit};
   handle_segment(segment);
   request_update();
 }

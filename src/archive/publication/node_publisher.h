@@ -19,7 +19,7 @@ class NodePublisher {
   // Reads what other gateways have logged. It finishes an interrupted publication soon afterwards.
   void refresh_outcomes(std::function<void()> callback = [] {});
   // Takes a batch from the gateway that has appended it. Unless it is the next one, the log is read instead.
-  void apply_batch(const LogPosition& start, const LogPosition& end, CommitRecord commit);
+  void apply_batch(const LogPosition& start, const LogPosition& end, const CommitRecord& commit);
   // Logs outcomes whose records the store has lost, before any other decision and without a guard.
   void restate_outcomes(const std::vector<PublicationOutcome>& outcomes, std::function<void()> callback);
   void reopen_log(std::uint64_t epoch);  // The node has reported all of its outcomes in that epoch.

@@ -23,10 +23,11 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
       publisher_(std::make_unique<Publisher>(environment, static_cast<PublisherClient&>(*this),
                                              archive.get_object_store())),
       indexer_(context.loop, context.problems, catalog, archive.get_object_store(), *publisher_,
-               context.cluster, context.get_name(context.self), [this](const TransferId& id) {
- statuses_.adopt_final_status(id);
- request_release(id);
- }),
+               context.cluster, context.get_name(context.self),
+               [this](const TransferId& id) {
+                 statuses_.adopt_final_status(id);
+                 request_release(id);
+               }),
       recovery_(context, monitor, catalog, archive.get_object_store(), *publisher_),
       release_gate_(context, ledger, catalog, statuses, monitor, archive.get_object_store(),
                     std::bind_front(&PublicationDriver::handle_file_state, this)) {
@@ -90,7 +91,7 @@ void PublicationDriver::read_up_to(NodeId orbital_node, const Receipt& end) {
 void PublicationDriver::apply_batch(const LogEnd& log) {
   auto commit = decode_record<CommitRecord>(log.end.log, log.record);
   if (NodePublisher* publisher = find_publisher(log.orbital_node, log.end.log))
-    return publisher->apply_batch(log.start, log.end.position, std::move(commit));
+    return publisher->apply_batch(log.start, log.end.position, commit);
   const std::string name = Path(log.end.log).filename();
   if (!context_.is_orbital(log.orbital_node) || name != context_.get_name(log.orbital_node))
     return indexer_.index_up_to(name, log.end.position);

@@ -59,7 +59,8 @@ class PublicationDriver final : private PublisherClient {
   void handle_store_error(NodeId orbital_node, const std::optional<TransferId>& id,
                           const std::optional<Error>& error) override;
   bool is_initial_node(NodeId orbital_node) const override {
-    return monitor_.get_epoch() > 0 || peers_.get_preferred_gateway(orbital_node) == context_.self || ledger_.count_entries(orbital_node) > 0;
+    return monitor_.get_epoch() > 0 || peers_.get_preferred_gateway(orbital_node) == context_.self ||
+           ledger_.count_entries(orbital_node) > 0;
   }
   void handle_batches(NodeId orbital_node, const std::string& node_name, const LogPosition& start,
                       const BatchSegment& segment) override;
