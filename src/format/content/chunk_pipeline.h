@@ -34,7 +34,6 @@ class ChunkPipeline {
   explicit ChunkPipeline(ChunkSteps steps);
   ~ChunkPipeline();
 
-  // Every payload byte passes through one of these after its encoding, and before its hashing.
   void append_bytes(ByteView bytes);
   void append_source(const ByteSource& source);  // Reads it to its end, straight into the chunks.
   void wait_for_writes();                        // Of all chunks but the one that is being filled.

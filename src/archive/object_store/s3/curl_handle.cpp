@@ -2,13 +2,27 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/config/text_values.h"
 
 namespace obt {
 namespace {
 
-std::size_t append_body(char* data, std::size_t /*element_size*/, std::size_t size, void* body) {
-  static_cast<std::string*>(body)->append(data, size);
+constexpr curl_off_t kMaximumReservedBodyBytes = 16 << 20;
+
+struct ResponseBody {
+  CURL* handle;
+  std::string& text;
+};
+
+std::size_t append_body(char* data, std::size_t /*element_size*/, std::size_t size, ResponseBody* body) {
+  if (body->text.empty()) {  // Growing would copy each byte once more.
+    curl_off_t size_bytes = 0;
+    curl_easy_getinfo(body->handle, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &size_bytes);
+    body->text.reserve(std::clamp<curl_off_t>(size_bytes, 0, kMaximumReservedBodyBytes));
+  }
+  body->text.append(data, size);
   return size;
 }
 
@@ -49,7 +63,8 @@ CurlResponse perform_request(CURL* handle, const CurlRequest& request) {
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, allow_port_reuse);  // A reset has cleared it.
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
-  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
+  ResponseBody body{handle, response.body};
+  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &body);
   set_method_options(handle, request);
   if (const CURLcode result = curl_easy_perform(handle); result == CURLE_OK) {
     curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);

@@ -19,7 +19,7 @@ constexpr int kMaximumSigningChangeCount = 5;
 // It includes name resolution, in which glibc waits 5 s for each of up to three name servers.
 constexpr long kConnectTimeoutSeconds = 20;
 constexpr std::size_t kMd5Bytes = 16;
-constexpr long kUploadBufferBytes = 256 * kKibibyte;
+constexpr long kTransferBufferBytes = 256 * kKibibyte;
 // A key has at most 1,024 bytes, and the rest is for objects/NODE/STREAM/SEQUENCE/NAME.
 constexpr std::size_t kMaximumPrefixBytes = 360;
 
@@ -244,7 +244,8 @@ S3Response S3Client::send_once(const S3Request& request, const Credentials& cred
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, static_cast<long>(request.stall_timeout.count()));
   curl_easy_setopt(handle, CURLOPT_EXPECT_100_TIMEOUT_MS, 0L);  // Saves a round trip for each part.
   curl_easy_setopt(handle, CURLOPT_DNS_SHUFFLE_ADDRESSES, 1L);  // Spreads connections over the servers.
-  curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kUploadBufferBytes);
+  curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kTransferBufferBytes);
+  if (request.headers.contains("range")) curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kTransferBufferBytes);
   if (certificates_) certificates_->configure_handle(handle);
   S3Response response{perform_request(handle, signed_request),
                       request.method + " " + format_location(request.key)};

@@ -1,0 +1,93 @@
+# Push, put, get and verify against the hardware
+
+## Problem
+
+`benchmarks/end_rates.py` showed these commands at 0.2 to 0.56 of their limits. `get`, `verify`, `put` and a restore's encoding alternated
+I/O and hashing on one thread. `push` already had threads, but four cores were busy with 6.2 to 6.5 SHA-256 passes of work.
+
+All figures are from Zen 5 guests. "Idle" ones are three alternating runs of 2 GB on a machine that ran nothing else. The others are from
+a machine with more compilers than cores, where only CPU time means much, and that varies by 10%.
+
+## Result
+
+| Idle, four cores | Before | After |
+|---|---|---|
+| `push`, over one SHA-256 stream | 0.52 to 0.56 | 0.63 to 0.64 |
+| Its CPU time, in passes | 6.2 to 6.5 | 5.4 to 5.5 |
+| The same without a base copy: rate; passes | | 0.71 to 0.75; 4.7 to 5.1 |
+| `put` | 0.38 to 0.41 | 0.72 to 0.75 |
+| A restore's encoding | 0.44 to 0.48 | 0.63 to 0.69 |
+| `verify`, GB/s | 1.01 to 1.15 | 2.5 to 3.8 |
+| `get`, GB/s | 0.42 to 0.46 | 1.41 to 1.52 |
+
+## Each change
+
+| Change | Its own gain |
+|---|---|
+| `ChunkPipeline`, taken out of the push's store code, for all five paths | All of `get`'s and the restore's, apart from the kernels. `push` gains nothing. |
+| Descriptors instead of a body | `push` from 5.95 to 4.9 to 5.3 passes. The client fell from 0.65 passes to 0.10. |
+| Read-ahead advice only for pages that are not cached | The client from 0.10 passes to 0.04 |
+| Scalar loads instead of gathers in the rANS encoder | bf16 from 1.77 to 1.33 ns an element, fp32 from 1.95 to 1.46 |
+| The same in the decoder, with unrolled lane loops in both | Encoding 1.22 and 1.32. Decoding from 1.00 to 0.75, and from 1.33 to 1.05. AVX2 gains 0 to 7%. Intel and Arm were not measured. |
+| Up to seven SHA-256 states in a push's manifest | `verify` exceeds one stream, which is 1.6 GB/s |
+| A downloaded directory's large members go straight to their files | See [Interfaces](#interfaces) |
+
+### How the node gets a local file
+
+| Option | Verdict |
+|---|---|
+| The client sends a path | The node would open it with its own rights. |
+| `sendfile()` into the TCP connection | The socket refers to the pages, and TCP does not say when the node has copied them. A write after the client's last check would go unnoticed. |
+| The whole API on a Unix socket | A second listener to configure and authenticate, and libcurl cannot send descriptors. |
+| **The client listens on an abstract socket, and names it in an ordinary request** | Tokens, TLS and refusals are unchanged. The HTTP body is one byte, which the client sends after its checks. |
+
+The offer travels as a `Content-Encoding`, because 0.4.0 answers an unknown one with 415. With only a new header it would have stored a file of one byte.
+Any failure on the node is also a 415, so the plain upload that follows finds the cause and reports it as it always did.
+The offer names the boot and the network namespace: on another host, a stranger could have bound the socket's name and relayed the secret.
+The node reads only regular files of local file systems, since files in `/proc` may check the reader's rights and not the opener's.
+
+### Where `verify` gets its states
+
+The payload's part index has such states, but the gateway deletes the payload. A record beside each file would need its own deletion, backup
+and mirroring. At most 224 bytes in the manifest reach the log and the catalog with no further code. They are only a hint: the slices lead from
+the initial state to the signed digest, or else the file is hashed serially.
+
+## Rejected
+
+| Idea | Measurement |
+|---|---|
+| Restarting the payload's chain every 64 MiB | Not built. That hash has its own thread, which is busy 0.69 as long as the file's, so it limits nothing. Threads do not reduce CPU time, and 16 SIMD lanes would need 1 GiB of buffers. |
+| A chain of segment digests, hashed in 16 lanes | Not built. At half the cost per byte (`hash-chain.md`) it saves 0.35 of 5.4 passes, for a second format in every node. Reconsider it with encryption, which changes the payload anyway. |
+| Both hashes interleaved on one core (`experiments/paired-sha256`) | I expected the second stream to be free, since SHA-NI is bound by latency. Two take 0.75 s/GB and one 0.55. That saves 0.44 passes, but caps `push` at 0.74. Moving the message schedule to AVX-512 did not help: 0.76 to 0.81. |
+| Encoder threads at nice 10; two or three of them; queues of 40 and 96 MiB | Idle: 0.55 to 0.78, against 0.64 to 0.74. No order held over three runs. |
+| A queue of 12 MiB, to stay in the L3 cache | 4.0 to 4.2 passes against 4.2 to 4.3, without a base copy. Not tried on an idle machine. |
+| `vpexpandd` in the decoder | 3%, for code outside Highway |
+| Direct writes for the base copy | Not built. With 1.69 writes for each byte, this disk would allow 0.7. |
+
+## The limit that remains
+
+Idle, 3.4 to 3.8 of the four cores are busy, so the rate follows the CPU time. This is a first push on the busy machine, in passes:
+
+| SHA-256 of the file and the payload | Codec and verifying decode | Kernel: base copy and payload | Kernel: reading the file | Copies, CRCs, parity, zstd samples | Client |
+|---|---|---|---|---|---|
+| 2.0 | 1.4 | 0.9 | 0.3 | 0.5 | 0.04 |
+
+The hashes are 1.69 passes of work, but run 17% slower beside other threads than the lone stream by which the target divides. Hashes, codec and read
+already take 3.7 of the 4.0. Reaching it needs the chain of segment digests, and a base copy that is a reflink. `put` has no base copy, but finds
+no twins either, because it cannot read its staged payload back. It codes the fp32 master by itself, and so encodes and hashes more.
+
+## A base copy cost a push its storage
+
+A push of 32 GB from a pipe was refused for a full disk that its payload fitted. Its base copy had grown to the free space, although one above a
+quarter of the storage is deleted at the commit. It then discarded itself, and counted as 0 bytes during the seconds that the file system needed to free
+it. The push saw no space and no release in progress, and waited only 0.2 s. The copy now stops at the quarter, and counts until its removal is committed.
+This cause was found by reading the code, and a unit test forces that order.
+
+## Interfaces
+
+The CLI takes 19 to 22 ms before it does anything, and a small push adds 3. All of it is the loading of 58 shared libraries. Preloaded one at a time
+into `/bin/true`, libcurl with GnuTLS, Kerberos and LDAP takes 7.3 ms, libarchive with ICU 3.8, and OpenSSL 2.1. Highway 1.0.3 takes 5.1, mostly in an
+initializer that calibrates a benchmark timer. Static linking would give up Debian's security updates, and Debian has no static Highway. So this stays:
+a program that submits many small files uses `/v1/batches`.
+
+A directory of small files costs the client 45 µs a file, nearly all in the system calls that detect a change.
