@@ -23,6 +23,13 @@ std::vector<PassRecord> query_passes(const ApiCall& call, const PassQuery& query
   });
 }
 
+std::map<NodeId, StationPassCounts> count_station_passes(const ApiCall& call, WallTime now) {
+  return call.node.call_engine<std::map<NodeId, StationPassCounts>>(
+      [now](Engine& engine, const auto& callback) {
+        callback(engine.get_pass_history().count_recent_passes(now - 24h));
+      });
+}
+
 // Monitoring must work while the catalog's disk fails, which is a listed problem.
 std::vector<TransferStatus> list_newest_pushes(const ApiCall& call, const Overview& overview) {
   const bool may_have_vanished =
@@ -128,15 +135,16 @@ HttpResponse show_overview(const ApiCall& call) {
                         .limit = kTimelinePassCount};
   std::vector<TransferStatus> newest_pushes = list_newest_pushes(call, overview);
   call.erase_uncovered_transfers(newest_pushes);
-  return make_json_response({{"node", self.name},
-                             {"role", to_string(self.role)},
-                             {"time", snapshot.time},
-                             {"counts", describe_state_counts(overview.counts)},
-                             {"deleted_count", overview.counts.deleted_count},
-                             {"single_copy_bytes", overview.single_copy_bytes},
-                             {"problems", describe_problems(overview.problems, overview.get_node_name)},
-                             {"nodes", describe_nodes(overview, newest_pushes)},
-                             {"passes", describe_timeline(overview, query, query_passes(call, query))}});
+  return make_json_response(
+      {{"node", self.name},
+       {"role", to_string(self.role)},
+       {"time", snapshot.time},
+       {"counts", describe_state_counts(overview.counts)},
+       {"deleted_count", overview.counts.deleted_count},
+       {"single_copy_bytes", overview.single_copy_bytes},
+       {"problems", describe_problems(overview.problems, overview.get_node_name)},
+       {"nodes", describe_nodes(overview, newest_pushes, count_station_passes(call, snapshot.time))},
+       {"passes", describe_timeline(overview, query, query_passes(call, query))}});
 }
 
 HttpResponse list_passes(const ApiCall& call) {

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kNodeHistoryLimit = 1024;
 constexpr std::size_t kFleetHistoryLimit = 16'384;
+constexpr std::size_t kRecentStationPassCount = 32;
 constexpr Duration kSaveDelay = 1s;
 constexpr Duration kOpenPassSaveInterval = 5s;
 // The records are in RecordTable::kNode, whose changes do not advance the disk's position.
@@ -42,7 +43,28 @@ void PassHistory::put_pass(PassRecord pass) {
   insert_record(std::move(pass));
   unsaved_ids_.insert(id);
   save_timer_.arm_after(is_progress ? kOpenPassSaveInterval : kSaveDelay);
-  if (records_.size() > maximum_count_) erase_record(records_.begin()->first);
+  if (records_.size() > maximum_count_) erase_oldest_record();
+}
+
+void PassHistory::erase_oldest_record() {
+  const auto record = std::ranges::find_if(records_, [this](const auto& entry) {
+    return station_record_counts_[entry.first.station] > kRecentStationPassCount;
+  });
+  erase_record((record != records_.end() ? record : records_.begin())->first);
+}
+
+std::map<NodeId, StationPassCounts> PassHistory::count_recent_passes(WallTime time) const {
+  std::map<NodeId, StationPassCounts> counts_by_station;
+  for (const PassRecord& pass : records_ | std::views::values | std::views::reverse) {
+    if (!pass.planned || pass.get_last_time() < time || pass.failure == PassCause::kStationDown ||
+        pass.failure == PassCause::kStationUnreachable)
+      continue;
+    StationPassCounts& counts = counts_by_station[pass.station];
+    if (counts.pass_count == kRecentStationPassCount) continue;
+    ++counts.pass_count;
+    if (pass.is_missed) ++counts.missed_count;
+  }
+  return counts_by_station;
 }
 
 void PassHistory::erase_missed_passes(WallTime after_time) {
@@ -78,12 +100,12 @@ std::vector<PassRecord> PassHistory::list_passes(const PassQuery& query) const {
 
 void PassHistory::insert_record(PassRecord pass) {
   const PassId id = pass.get_id();
-  pair_index_.emplace(id.node, id.station, id.start);
+  if (pair_index_.emplace(id.node, id.station, id.start).second) ++station_record_counts_[id.station];
   records_[id] = std::move(pass);
 }
 
 void PassHistory::erase_record(PassId id) {
-  pair_index_.erase({id.node, id.station, id.start});
+  station_record_counts_[id.station] -= pair_index_.erase({id.node, id.station, id.start});
   records_.erase(id);
   unsaved_ids_.insert(id);
   save_timer_.arm_after(kSaveDelay);

@@ -21,6 +21,11 @@ struct PassQuery {
   }
 };
 
+struct StationPassCounts {
+  std::size_t pass_count = 0;
+  std::size_t missed_count = 0;
+};
+
 class PassHistory {
  public:
   using Records = std::map<PassId, PassRecord>;
@@ -36,16 +41,22 @@ class PassHistory {
   const PassRecord* find_overlapping_pass(NodeId node, NodeId station, const PassWindow& window) const;
   std::vector<PassRecord> list_passes(const PassQuery& query) const;  // Without their samples.
 
+  // Of each station's latest planned passes after `time`, which the history keeps however large the fleet is.
+  // The passes during an outage of the station say nothing about its antennas, and do not count.
+  std::map<NodeId, StationPassCounts> count_recent_passes(WallTime time) const;
+
   ObserverList<const PassRecord&> change_observers;
 
  private:
   void insert_record(PassRecord pass);
   void erase_record(PassId id);
+  void erase_oldest_record();
 
   const NodeContext& context_;
   const std::size_t maximum_count_;
   Records records_;
   std::set<std::tuple<NodeId, NodeId, WallTime>> pair_index_;  // Node, station and start.
+  std::map<NodeId, std::size_t> station_record_counts_;
   std::set<PassId> unsaved_ids_;
   Timer save_timer_{context_.loop, [this] { save_records(); }};
 };

@@ -5,8 +5,8 @@
 
 namespace obt {
 
-// `nodes` are those of the cluster file, if there is one.
-std::vector<std::string> list_plan_warnings(std::vector<PlanRow> rows, std::span<const NodeConfig> nodes,
-                                            WallTime now);
+// `nodes` have the ids of `crosslinks`.
+std::vector<std::string> list_plan_warnings(std::vector<PlanRow> rows, std::span<const Crosslink> crosslinks,
+                                            std::span<const NodeConfig> nodes, WallTime now);
 
 }  // namespace obt

@@ -6,8 +6,7 @@
 namespace obt {
 namespace {
 
-constexpr std::size_t kMaximumRouteHopCount = 24;
-constexpr std::size_t kMaximumHolderCount = 2 * kMaximumRouteHopCount;  // Both directions of a ring.
+constexpr std::size_t kMaximumRouteCountPerHolder = 2;  // With different first hops.
 constexpr std::size_t kMaximumConcurrentPassCount = 8;
 constexpr std::size_t kMaximumRelayedRowCount = 250'000;  // About 3 MB when encoded.
 constexpr Duration kSweepDuration = 30min;
@@ -78,10 +77,17 @@ class RelaySweep {
     WallTime change_time = WallTime::max();
     routes_.clear();
     std::priority_queue<HolderRoute> queue;
-    for (queue.push({source_}); !queue.empty() && routes_.size() <= kMaximumHolderCount;) {
+    std::size_t holder_count = 0;
+    for (queue.push({source_}); !queue.empty();) {
       const HolderRoute route = queue.top();
       queue.pop();
-      if (std::ranges::count(routes_, route.holder, &HolderRoute::holder) > 0) continue;
+      const std::size_t route_count = std::ranges::count(routes_, route.holder, &HolderRoute::holder);
+      const bool is_repeated = std::ranges::any_of(routes_, [&](const HolderRoute& other) {
+        return other.holder == route.holder &&
+               (other.first_hop == route.first_hop || other.holder == source_);
+      });
+      if (is_repeated || route_count == kMaximumRouteCountPerHolder) continue;
+      if (route_count == 0 && holder_count++ > kMaximumHolderCount) break;
       routes_.push_back(route);
       if (route.hop_count == kMaximumRouteHopCount) continue;
       auto cursor = cursors_.find(route.holder);
@@ -111,7 +117,7 @@ class RelaySweep {
   // Returns the time that it has reached.
   WallTime sweep_interval(WallTime time, WallTime end_time, std::size_t limit) {
     std::vector<Candidate> candidates;  // In the order of preference.
-    for (const HolderRoute& route : routes_) {
+    for (const HolderRoute& route : std::span(routes_).subspan(1)) {
       for (const Contact& row : plan_.list_upcoming_contacts(route.holder, time, SIZE_MAX, end_time))
         candidates.push_back({row, &route});
     }
@@ -135,26 +141,30 @@ class RelaySweep {
 
   // The nearest passes get the capacity of the source's own crosslinks first.
   void select_rows(std::span<const Candidate* const> candidates, WallTime start, WallTime end) {
-    std::vector<NodeId> stations;
+    std::vector<Contact> rows;
     std::map<NodeId, std::uint64_t> booked_rates;  // By first hop.
     for (const Candidate* candidate : candidates) {
-      const auto& [row, route] = *candidate;
-      if (stations.size() == kMaximumConcurrentPassCount) break;
-      if (std::ranges::count(stations, row.station) > 0) continue;
+      const auto& [pass, route] = *candidate;
       // A pass without an uplink carries only its holder's data.
-      if (route->hop_count > 0 && std::min(row.downlink, row.uplink) == BitRate{}) continue;
-      stations.push_back(row.station);
-      if (route->hop_count == 0) continue;
+      if (std::min(pass.downlink, pass.uplink) == BitRate{}) continue;
+      auto row = std::ranges::find(rows, std::pair(pass.node, pass.station), get_pair);
+      if (row == rows.end() && rows.size() == kMaximumConcurrentPassCount) continue;
+      if (row == rows.end())
+        row = rows.insert(row, {pass.node, pass.station, start, end, {}, std::min(pass.uplink, route->rate)});
       std::uint64_t& booked_rate = booked_rates[route->first_hop];
-      const BitRate downlink =
-          std::min({row.downlink, route->rate, BitRate{route->first_hop_rate.bits_per_second - booked_rate}});
-      booked_rate += downlink.bits_per_second;
-      append_row({row.node, row.station, start, end, downlink, std::min(row.uplink, route->rate)});
+      const std::uint64_t rate =
+          std::min({std::max(pass.downlink, row->downlink).bits_per_second - row->downlink.bits_per_second,
+                    route->rate.bits_per_second, route->first_hop_rate.bits_per_second - booked_rate});
+      booked_rate += rate;
+      row->downlink.bits_per_second += rate;
     }
+    for (const Contact& row : rows) append_row(row);
   }
 
+  static std::pair<NodeId, NodeId> get_pair(const Contact& row) { return {row.node, row.station}; }
+
   void append_row(const Contact& row) {
-    const auto [entry, is_first] = last_row_indexes_.try_emplace(row.station);
+    const auto [entry, is_first] = last_row_indexes_.try_emplace(get_pair(row));
     if (!is_first) {
       Contact& last = rows_[entry->second];
       if (last == Contact{row.node, row.station, last.start, row.start, row.downlink, row.uplink}) {
@@ -171,7 +181,7 @@ class RelaySweep {
   std::unordered_map<NodeId, CrosslinkCursor> cursors_;
   std::vector<HolderRoute> routes_;  // By hop count, so the source is first.
   std::vector<Contact> rows_;
-  std::unordered_map<NodeId, std::size_t> last_row_indexes_;  // By station.
+  std::map<std::pair<NodeId, NodeId>, std::size_t> last_row_indexes_;
 };
 
 template <typename Row>

@@ -5,10 +5,12 @@
 
 namespace obt {
 
+inline constexpr std::size_t kMaximumRouteHopCount = 24;
+inline constexpr std::size_t kMaximumHolderCount = 2 * kMaximumRouteHopCount;  // Both directions of a ring.
+
 // About the first `limit` rows that end after `time`, sorted by start. A row's `node` is the pass holder, and
-// its rates are those that the route allows if no other source competes. As in the relay protocol, the node
-// uses one route to each station, at most eight at once, and none to a station over which it has a pass of
-// its own.
+// its rates are those that the routes allow if no other source competes. As in the relay protocol, the node
+// uses the eight nearest passes, each in both directions of a ring.
 std::vector<Contact> list_relayed_contacts(const ContactPlan& plan, NodeId orbital_node, WallTime time,
                                            std::size_t limit);
 

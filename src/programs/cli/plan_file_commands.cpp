@@ -35,12 +35,12 @@ void append_demand_warnings(const Forecast& forecast, const ClusterConfig& clust
 }
 
 ExitStatus run_check(const CheckArguments& arguments, const GlobalOptions& global) {
-  const SelectedPlan plan = select_plan(arguments.path, global);
+  const SelectedPlan plan = select_plan(arguments.path, arguments.tables.crosslinks_path, global);
   std::vector<std::string> warnings =
-      list_plan_warnings(plan.rows, plan.cluster.nodes, WallTime::clock::now());
+      list_plan_warnings(plan.rows, plan.relay_plan.crosslinks, plan.cluster.nodes, WallTime::clock::now());
   if (const Path& path = arguments.tables.demand_path; !path.empty())
     append_demand_warnings(
-        forecast_plan(plan.cluster, plan.rows, select_demands(path, plan, global, {}), kTypicalLossFraction),
+        forecast_plan(plan, plan.rows, select_demands(path, plan, global, {}), kTypicalLossFraction),
         plan.cluster, warnings);
   AntennaCheck antennas;
   if (const std::vector<Station> stations = arguments.tables.read_stations(); !stations.empty()) {
@@ -78,7 +78,7 @@ struct ShowArguments {
 };
 
 ExitStatus run_show(const ShowArguments& arguments, const GlobalOptions& global) {
-  SelectedPlan plan = select_plan(arguments.path, global);
+  SelectedPlan plan = select_contacts(arguments.path, global);
   std::vector<PlanRow>& rows = plan.rows;
   std::ranges::stable_sort(rows, {}, &PlanRow::start);
   if (global.use_json) {

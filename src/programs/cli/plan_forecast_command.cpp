@@ -108,10 +108,10 @@ void print_forecast(const Forecast& forecast, const ClusterConfig& cluster) {
 }
 
 ExitStatus run_forecast(const ForecastArguments& arguments, const GlobalOptions& global) {
-  const SelectedPlan plan = select_plan(arguments.plan_path, global);
+  const SelectedPlan plan = select_plan(arguments.plan_path, arguments.tables.crosslinks_path, global);
   const std::vector<PlanRow> rows = select_served_rows(plan, arguments.tables.read_stations());
-  const Forecast forecast = forecast_plan(plan.cluster, rows, collect_demands(arguments, plan, global),
-                                          arguments.loss_percent / 100);
+  const Forecast forecast =
+      forecast_plan(plan, rows, collect_demands(arguments, plan, global), arguments.loss_percent / 100);
   global.use_json ? print_json(describe_forecast(forecast, plan.cluster))
                   : print_forecast(forecast, plan.cluster);
   return ExitStatus::kSuccess;

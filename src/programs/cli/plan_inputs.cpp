@@ -1,5 +1,6 @@
 #include "programs/cli/plan_inputs.h"
 
+#include "format/plan/crosslink_plan.h"
 #include "programs/cli/client_session.h"
 
 namespace obt {
@@ -30,7 +31,21 @@ SelectedPlan fetch_live_plan(const GlobalOptions& global) {
   std::vector<PlanRow> rows = to_plan_rows(plan.get_contacts(), cluster);
   for (std::size_t line_number = 1; PlanRow & row : rows)
     row.line_number = ++line_number;  // As `show --csv` prints.
-  return {"the plan of " + session.node.name, plan.get_version(), std::move(rows), cluster};
+  return {"the plan of " + session.node.name, plan.get_version(), std::move(rows), cluster,
+          session.node.role == Role::kArchive ? plan.get_relay_plan() : RelayPlan()};
+}
+
+// Adds the orbital nodes that have only crosslinks to an inferred cluster.
+std::vector<Crosslink> read_inferred_crosslinks(const Path& path, ClusterConfig& cluster) {
+  NameIndex names;
+  for (const NodeConfig& node : cluster.nodes) names.add_name(node.name);
+  return read_crosslink_table(path, [&](std::string_view name) {
+    const NodeId id = names.add_name(name) + 1;
+    if (id > cluster.nodes.size()) cluster.nodes.push_back({std::string(name), id, Role::kOrbital});
+    if (cluster.nodes[id - 1].role != Role::kOrbital)
+      throw Error(ErrorCode::kInvalidArgument, "'{}' is a station", name);
+    return id;
+  });
 }
 
 }  // namespace
@@ -46,6 +61,10 @@ void PlanningTables::add_options(Command command) {
       .add_option("--demand", &demand_path,
                   "A CSV table with node,first_push,push_interval,push_bytes,pull_per_day")
       .set_value_name("FILE");
+  command
+      .add_option("--crosslinks", &crosslinks_path,
+                  "A CSV table with node,peer,start,end,mbps; by default the fleet's crosslinks")
+      .set_value_name("FILE");
 }
 
 std::vector<Station> PlanningTables::read_stations(const Station& defaults,
@@ -60,7 +79,7 @@ std::vector<Station> PlanningTables::read_stations(const Station& defaults,
   return stations;
 }
 
-SelectedPlan select_plan(const Path& path, const GlobalOptions& global) {
+SelectedPlan select_contacts(const Path& path, const GlobalOptions& global) {
   if (path.empty() && !global.node_name.empty()) return fetch_live_plan(global);
   if (!path.empty() && global.cluster_path.empty()) {
     SelectedPlan plan{.label = path.string(), .rows = read_plan_rows(path)};
@@ -72,6 +91,21 @@ SelectedPlan select_plan(const Path& path, const GlobalOptions& global) {
   const std::string text = read_text_file(selected_path);  // The file may be a pipe.
   read_plan_file({selected_path, text}, cluster);          // Validates names and roles.
   return {.label = selected_path.string(), .rows = read_plan_rows({selected_path, text}), .cluster = cluster};
+}
+
+SelectedPlan select_plan(const Path& path, const Path& crosslinks_path, const GlobalOptions& global) {
+  SelectedPlan plan = select_contacts(path, global);
+  std::vector<Crosslink>& crosslinks = plan.relay_plan.crosslinks;
+  if (!crosslinks_path.empty()) {
+    crosslinks = global.cluster_path.empty() && !path.empty()
+                     ? read_inferred_crosslinks(crosslinks_path, plan.cluster)
+                     : read_crosslink_file(crosslinks_path, global.load_cluster());
+  } else if (!plan.live_version && plan.cluster.has_crosslinks()) {
+    crosslinks = global.node_name.empty()
+                     ? read_crosslink_file(plan.cluster.crosslink_plan, plan.cluster)
+                     : ClientSession(global).client.get_plan().get_relay_plan().crosslinks;
+  }
+  return plan;
 }
 
 std::vector<NodeDemand> select_demands(const Path& demand_path, const SelectedPlan& plan,
@@ -100,8 +134,9 @@ std::vector<NodeDemand> select_demands(const Path& demand_path, const SelectedPl
   return demands;
 }
 
-Forecast forecast_plan(const ClusterConfig& cluster, std::span<const PlanRow> rows,
+Forecast forecast_plan(const SelectedPlan& plan, std::span<const PlanRow> rows,
                        std::span<const NodeDemand> demands, double loss_fraction) {
+  const ClusterConfig& cluster = plan.cluster;
   std::unordered_map<std::string, NodeId> ids;
   for (const NodeConfig& node : cluster.nodes) ids[to_lower_case(node.name)] = node.id;
   std::vector<Contact> contacts;
@@ -113,7 +148,7 @@ Forecast forecast_plan(const ClusterConfig& cluster, std::span<const PlanRow> ro
   for (const NodeDemand& demand : demands)
     payloads[ids.at(to_lower_case(demand.node))] = {demand.compute_daily_push_payload(),
                                                     demand.compute_daily_pull_payload()};
-  return compute_forecast(cluster, {0, std::move(contacts)}, payloads, loss_fraction);
+  return compute_forecast(cluster, {0, std::move(contacts), plan.relay_plan}, payloads, loss_fraction);
 }
 
 }  // namespace obt

@@ -4,6 +4,7 @@ namespace obt {
 namespace {
 
 constexpr std::size_t kSampledTransferCount = 256;
+constexpr Duration kTransferFetchInterval = 30s;
 
 std::vector<MeasuredTransfer> fetch_transfers(ApiClient& client, const std::string& node,
                                               const std::string& direction) {
@@ -40,33 +41,59 @@ std::vector<PendingPull> fetch_pending_pulls(ApiClient& client, const std::strin
   return pulls;
 }
 
+// A gateway that reaches no station at all is more likely cut off itself, so that counts against none.
+std::map<std::string, StationMeasurements> parse_station_measurements(const Json& overview) {
+  std::map<std::string, StationMeasurements> stations;
+  bool reaches_a_station = false;
+  for (const Json& node : overview.at("nodes")) {
+    if (node.at("role") != to_string(Role::kStation)) continue;
+    StationMeasurements& station = stations[to_lower_case(node.at("name").get<std::string>())];
+    station.recent_passes = {node.at("recent_pass_count"), node.at("missed_pass_count")};
+    const std::string state = node.at("state");
+    if (state == "unreachable" || state == "draining") station.outage = state;
+    if (state == "out_of_service") station.outage = "out of service";
+    reaches_a_station |= state != "unreachable" && state != "out_of_service";
+  }
+  for (auto& [name, station] : stations) {
+    if (!reaches_a_station && station.outage == "unreachable") station.outage.clear();
+  }
+  return stations;
+}
+
 }  // namespace
 
 NodeMeasurements fetch_transfer_measurements(ApiClient& client, const std::string& orbital_node) {
   return {fetch_transfers(client, orbital_node, "push"), fetch_transfers(client, orbital_node, "pull")};
 }
 
-FleetMeasurements fetch_fleet_measurements(ApiClient& archive_client) {
+void update_fleet_measurements(ApiClient& archive_client, FleetMeasurements& fleet, Duration time_limit) {
+  const MonotonicTime start_time = MonotonicTime::clock::now();
   const Json overview = archive_client.get_json("/v1/overview");
-  FleetMeasurements fleet{overview.at("time").get<WallTime>()};
+  fleet.time = overview.at("time").get<WallTime>();
+  fleet.stations = parse_station_measurements(overview);
+  std::multimap<MonotonicTime, std::string> nodes_by_fetch_time;
   for (const Json& node : overview.at("nodes")) {
-    if (node.at("role") != to_string(Role::kOrbital)) continue;
     const std::string name = node.at("name");
-    NodeMeasurements& measurements = fleet.nodes[to_lower_case(name)] =
-        fetch_transfer_measurements(archive_client, name);
+    if (node.at("name") == overview.at("node")) fleet.plan_version = node.at("plan_version");
+    if (node.at("role") != to_string(Role::kOrbital)) continue;
+    NodeMeasurements& measurements = fleet.nodes[to_lower_case(name)];
     measurements.push_backlog_bytes = node.value("push_backlog_bytes", 0.0);
     measurements.pull_backlog_bytes = node.value("pull_backlog_bytes", 0.0);
-    measurements.pending_pulls = fetch_pending_pulls(archive_client, name);
     measurements.has_outdated_plan = !node.value("has_current_plan", true);
+    nodes_by_fetch_time.emplace(
+        fleet.transfer_fetch_times.try_emplace(name, MonotonicTime::min()).first->second, name);
   }
-  for (const Json& pass : overview.at("passes")) {
-    const bool is_missed = pass.at("is_missed");
-    if (pass.at("planned").is_null() || (pass.at("actual").is_null() && !is_missed)) continue;
-    PassCounts& counts = fleet.stations[to_lower_case(pass.at("station").get<std::string>())];
-    ++counts.planned_count;
-    if (is_missed) ++counts.missed_count;
+  const MonotonicTime fetch_start_time = MonotonicTime::clock::now();
+  for (const auto& [fetch_time, name] : nodes_by_fetch_time) {
+    if (fetch_time > start_time - kTransferFetchInterval ||
+        MonotonicTime::clock::now() - fetch_start_time > time_limit)
+      break;
+    NodeMeasurements& measurements = fleet.nodes[to_lower_case(name)];
+    measurements.pushes = fetch_transfers(archive_client, name, "push");
+    measurements.pulls = fetch_transfers(archive_client, name, "pull");
+    measurements.pending_pulls = fetch_pending_pulls(archive_client, name);
+    fleet.transfer_fetch_times[name] = start_time;
   }
-  return fleet;
 }
 
 }  // namespace obt

@@ -1,6 +1,7 @@
 #include "programs/cli/plan_output.h"
 
 #include "base/config/text_values.h"
+#include "base/core/parallel_jobs.h"
 #include "programs/cli/command.h"
 #include "programs/cli/standard_output.h"
 
@@ -35,6 +36,25 @@ void print_plan(std::span<const PlanRow> rows, std::span<const std::string> warn
   Json document{{"contacts", describe_plan_rows(rows)}, {"warnings", warnings}};
   document.update(details);
   print_json(document);
+}
+
+void print_plan(std::span<const Pass> passes, const PassNames& names, std::span<const std::string> warnings,
+                bool use_json, const Json& details) {
+  constexpr std::size_t kPassesPerJob = 4096;
+  constexpr std::size_t kJobsPerBatch = 128;
+  if (use_json) return print_plan(names.to_plan_rows(passes), warnings, use_json, details);
+  print_plan({}, warnings, use_json);
+  const std::size_t header_bytes = format_plan_rows({}).size();
+  while (!passes.empty()) {
+    std::vector<std::span<const Pass>> jobs;
+    for (; !passes.empty() && jobs.size() < kJobsPerBatch; passes = passes.subspan(jobs.back().size()))
+      jobs.push_back(passes.first(std::min(kPassesPerJob, passes.size())));
+    std::vector<std::string> texts(jobs.size());
+    run_parallel_jobs(jobs.size(), [&](std::size_t index) {
+      texts[index] = format_plan_rows(names.to_plan_rows(jobs[index]));
+    });
+    for (const std::string& text : texts) write_standard_output(as_bytes(text).subspan(header_bytes));
+  }
 }
 
 NameMapping parse_name_mapping(const std::string& text) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/json.h"
-#include "format/plan/plan_file.h"
+#include "programs/planning/pass_table.h"
 
 namespace obt {
 
@@ -11,6 +11,10 @@ void print_plan_findings(std::FILE* stream, std::string_view severity, std::span
 // As plan.csv, or as `details` with "contacts" and "warnings". The warnings also go to standard error.
 void print_plan(std::span<const PlanRow> rows, std::span<const std::string> warnings, bool use_json,
                 const Json& details = Json::object());
+
+// The same, on all cores.
+void print_plan(std::span<const Pass> passes, const PassNames& names, std::span<const std::string> warnings,
+                bool use_json, const Json& details = Json::object());
 
 struct NameMapping {
   std::string old_name;

@@ -34,7 +34,7 @@ ExitStatus run_plan_passes(const PassesArguments& arguments, const GlobalOptions
     visibility.warnings.emplace_back("no object is visible from a station in this period");
   apply_station_rates(visibility.passes, stations);
   std::ranges::move(visibility.warnings, std::back_inserter(warnings));
-  print_plan(names.to_plan_rows(visibility.passes), warnings, global.use_json);
+  print_plan(visibility.passes, names, warnings, global.use_json);
   return ExitStatus::kSuccess;
 }
 

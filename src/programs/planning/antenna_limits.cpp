@@ -40,6 +40,7 @@ std::vector<Pass> remove_unavailable_periods(Pass pass, const Station& station, 
 
 std::vector<Pass> list_bookable_passes(std::vector<Pass> passes, std::span<const Station> stations) {
   std::vector<Pass> bookable;
+  bookable.reserve(passes.size());
   for (Pass& pass : passes) {
     const Station& station = stations[pass.station];
     if (station.antenna_count == 0) continue;
@@ -48,7 +49,8 @@ std::vector<Pass> list_bookable_passes(std::vector<Pass> passes, std::span<const
       if (part.end - part.start >= minimum_duration) bookable.push_back(std::move(part));
     }
   }
-  std::ranges::stable_sort(bookable, {}, &Pass::start);
+  if (!std::ranges::is_sorted(bookable, {}, &Pass::start))
+    std::ranges::stable_sort(bookable, {}, &Pass::start);
   return bookable;
 }
 

@@ -30,6 +30,7 @@ struct Reservation {
   bool operator==(const Reservation&) const = default;
 };
 
+std::vector<Pass> merge_passes(std::vector<std::vector<Pass>> lists);  // Sorted by start.
 std::vector<Pass> list_reserved_passes(std::span<const Pass> passes,
                                        std::span<const Reservation> reservations);
 // A station's own rates replace those of its passes. If their downlink varies with the range, it is a limit.

@@ -48,8 +48,9 @@ std::vector<Pass> ProviderContacts::add_booked_offers(std::vector<Pass> plan) co
 
 void ProviderContacts::add_unlisted_bookings(std::vector<Pass>& passes,
                                              std::span<const Pass> bookings) const {
+  if (!has_offers()) return;
   std::ranges::copy_if(bookings, std::back_inserter(passes),
-                       [&](const Pass& booking) { return has_offers() && find_offer(booking) == nullptr; });
+                       [&](const Pass& booking) { return find_offer(booking) == nullptr; });
   std::ranges::stable_sort(passes, {}, &Pass::start);
 }
 

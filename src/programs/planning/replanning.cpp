@@ -56,15 +56,16 @@ std::vector<Pass> add_commitments(SchedulingProblem& problem, const Bookings& bo
   const auto get_freeze_time = [&](const Pass& pass) {
     return std::max(freeze_times[pass.node], bookings.time + problem.stations[pass.station].lead_time);
   };
-  std::set<NodeId> visible_nodes;
-  for (const Pass& pass : problem.passes) visible_nodes.insert(pass.node);
+  std::vector<bool> is_visible(problem.traffic.size());
+  for (const Pass& pass : problem.passes) is_visible[pass.node] = true;
   std::vector<Pass> frozen_contacts;
   std::vector<Candidate> candidates;
-  std::map<std::pair<NodeId, NodeId>, std::set<TimeInterval>> changeable_contacts;
+  std::vector<std::map<NodeId, std::set<TimeInterval>>> changeable_contacts(
+      problem.traffic.size());  // By station.
   for (const Pass& contact : bookings.all_contacts) {
     const TimeInterval interval{contact.start, contact.end};
     // A contact that the visibility does not cover can only be kept.
-    const bool is_covered = visible_nodes.contains(contact.node) && contact.start >= problem.period.start &&
+    const bool is_covered = is_visible[contact.node] && contact.start >= problem.period.start &&
                             contact.end <= problem.period.end;
     if (contact.start < get_freeze_time(contact) || !is_covered) {
       frozen_contacts.push_back(contact);
@@ -72,16 +73,22 @@ std::vector<Pass> add_commitments(SchedulingProblem& problem, const Bookings& bo
       const Pass part = clip_pass(contact, problem.period.start - gap, problem.period.end + gap);
       if (!part.rows.empty()) candidates.push_back({part, TimeInterval{part.start, part.end}, true});
     } else {
-      changeable_contacts[{contact.node, contact.station}].insert(interval);
+      changeable_contacts[contact.node][contact.station].insert(interval);
     }
   }
-  for (const Pass& visible : problem.passes) {
+  candidates.reserve(candidates.size() + problem.passes.size());
+  for (Pass& visible : problem.passes) {
     const Station& station = problem.stations[visible.station];
-    Candidate candidate{clip_pass(visible, get_freeze_time(visible), visible.end)};
-    if (candidate.pass.rows.empty()) continue;
-    const bool is_bookable =
-        candidate.pass.end - candidate.pass.start >= station.get_minimum_contact(visible.end - visible.start);
-    attach_commitment(candidate, changeable_contacts[{visible.node, visible.station}]);
+    const Duration minimum_duration = station.get_minimum_contact(visible.end - visible.start);
+    const WallTime freeze_time = get_freeze_time(visible);
+    Candidate candidate{visible.start < freeze_time ? clip_pass(visible, freeze_time, visible.end)
+                                                    : std::move(visible)};
+    const Pass& pass = candidate.pass;
+    if (pass.rows.empty()) continue;
+    const bool is_bookable = pass.end - pass.start >= minimum_duration;
+    if (const auto contacts = changeable_contacts[pass.node].find(pass.station);
+        contacts != changeable_contacts[pass.node].end())
+      attach_commitment(candidate, contacts->second);
     if (is_bookable || candidate.committed_interval) candidates.push_back(std::move(candidate));
   }
   replace_passes(problem, std::move(candidates));

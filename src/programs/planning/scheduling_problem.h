@@ -1,6 +1,7 @@
 // The input of the contact scheduler.
 #pragma once
 
+#include "programs/planning/crosslink_groups.h"
 #include "programs/planning/node_demand.h"
 #include "programs/planning/pass_table.h"
 #include "transport/routing/capacity_model.h"
@@ -23,6 +24,7 @@ struct SchedulingProblem {
   Duration slew = kDefaultSlew;  // Between two contacts of one node.
   double loss_fraction = kTypicalLossFraction;
   std::vector<Commitment> commitments;  // Sorted by pass index.
+  std::vector<CrosslinkGroup> groups;
 
   double get_goodput_fraction() const { return (1 - loss_fraction) * kPayloadFraction; }
 };

@@ -1,5 +1,6 @@
 #include "transport/routing/forecast.h"
 
+#include "format/plan/relayed_contacts.h"
 #include "transport/routing/capacity_model.h"
 
 namespace obt {
@@ -28,20 +29,70 @@ Duration compute_period(const ContactPlan& plan) {
                                                          : span + total_gap / std::max(gap_count, 1);
 }
 
-// Returns the file bytes that each orbital node can move in `period`, in the direction `rate`.
-std::map<NodeId, double> compute_capacities(const ClusterConfig& cluster, const std::vector<Pass>& passes,
-                                            BitRate Contact::*rate, Duration period, double loss_fraction) {
+// A node's access to a part of another node's pass.
+struct PassAccess {
+  NodeId node = kNoNode;
+  std::array<double, 2> volumes{};  // By Direction.
+};
+
+// By pass index.
+std::vector<std::vector<PassAccess>> list_relayed_accesses(const ContactPlan& plan,
+                                                           std::span<const Pass> passes,
+                                                           const std::map<NodeId, DailyDemand>& demands) {
+  std::vector<std::vector<PassAccess>> accesses(passes.size());
+  if (plan.get_relay_plan().crosslinks.empty()) return accesses;
+  std::map<std::tuple<NodeId, NodeId, WallTime>, std::size_t> indexes_by_end;
+  for (std::size_t index = 0; index < passes.size(); ++index)
+    indexes_by_end[{passes[index].node, passes[index].station, passes[index].end}] = index;
+  for (const auto& [node, demand] : demands) {
+    for (const Contact& row : list_relayed_contacts(plan, node, WallTime::min(), SIZE_MAX)) {
+      const auto pass = indexes_by_end.lower_bound({row.node, row.station, row.end});
+      OBT_CHECK(pass != indexes_by_end.end());
+      std::vector<PassAccess>& list = accesses[pass->second];
+      if (list.empty() || list.back().node != node) list.push_back({node});
+      list.back().volumes[0] += compute_capacity_bytes(row.downlink, row.end - row.start);
+      list.back().volumes[1] += compute_capacity_bytes(row.uplink, row.end - row.start);
+    }
+  }
+  return accesses;
+}
+
+// Returns the file bytes that each orbital node can move in `period`. The nodes that reach a pass share it in
+// proportion to their demands, as far as their routes allow.
+std::map<NodeId, double> compute_capacities(const ClusterConfig& cluster, std::span<const Pass> passes,
+                                            std::span<const std::vector<PassAccess>> accesses,
+                                            const std::map<NodeId, DailyDemand>& demands, Direction direction,
+                                            Duration period, double loss_fraction) {
+  const bool is_push = direction == Direction::kPush;
   const auto compute_volume = [&](const Pass& pass) {
-    return compute_pass_bytes(pass, rate) * (1 - loss_fraction);
+    return compute_pass_bytes(pass, is_push ? &Contact::downlink : &Contact::uplink);
+  };
+  const auto get_demand = [&](NodeId node) {
+    const auto demand = demands.find(node);
+    return demand == demands.end() ? 0 : is_push ? demand->second.push_bytes : demand->second.pull_bytes;
   };
   std::map<NodeId, double> station_volumes;
-  for (const Pass& pass : passes) station_volumes[pass.station] += compute_volume(pass);
+  for (const Pass& pass : passes) station_volumes[pass.station] += compute_volume(pass) * (1 - loss_fraction);
   std::map<NodeId, double> capacities;
-  for (const Pass& pass : passes) {
+  for (std::size_t index = 0; index < passes.size(); ++index) {
+    const Pass& pass = passes[index];
     const std::optional<BitRate> backhaul = cluster.get_node(pass.station).backhaul;
     const double backhaul_volume = backhaul ? compute_capacity_bytes(*backhaul, period) : kUnlimited;
-    const double oversubscription = std::max(1.0, station_volumes[pass.station] / backhaul_volume);
-    capacities[pass.node] += compute_volume(pass) * kPayloadFraction / oversubscription;
+    const double goodput_fraction = (1 - loss_fraction) * kPayloadFraction /
+                                    std::max(1.0, station_volumes[pass.station] / backhaul_volume);
+    const double volume = compute_volume(pass);
+    double total_demand = get_demand(pass.node);
+    for (const PassAccess& access : accesses[index]) {
+      if (access.volumes[is_push ? 0 : 1] > 0) total_demand += get_demand(access.node);
+    }
+    capacities[pass.node] += volume * goodput_fraction;
+    for (const PassAccess& access :
+         total_demand > 0 ? std::span(accesses[index]) : std::span<const PassAccess>()) {
+      const double share =
+          std::min(access.volumes[is_push ? 0 : 1], volume * get_demand(access.node) / total_demand);
+      capacities[access.node] += share * goodput_fraction;
+      capacities[pass.node] -= share * goodput_fraction;
+    }
   }
   return capacities;
 }
@@ -53,10 +104,11 @@ Forecast compute_forecast(const ClusterConfig& cluster, const ContactPlan& plan,
   Forecast forecast{compute_period(plan)};
   const double day_count = to_seconds(forecast.period) / to_seconds(24h);
   const std::vector<Pass> passes = group_passes(plan);
-  auto push_capacities =
-      compute_capacities(cluster, passes, &Contact::downlink, forecast.period, loss_fraction);
-  auto pull_capacities =
-      compute_capacities(cluster, passes, &Contact::uplink, forecast.period, loss_fraction);
+  const auto accesses = list_relayed_accesses(plan, passes, demands);
+  auto push_capacities = compute_capacities(cluster, passes, accesses, demands, Direction::kPush,
+                                            forecast.period, loss_fraction);
+  auto pull_capacities = compute_capacities(cluster, passes, accesses, demands, Direction::kPull,
+                                            forecast.period, loss_fraction);
   std::map<NodeId, std::size_t> pass_counts;
   for (const Pass& pass : passes) ++pass_counts[pass.node];
   for (const auto& [id, demand] : demands) {

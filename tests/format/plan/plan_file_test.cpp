@@ -68,7 +68,7 @@ TEST(PlanFileTest, KeepsOnlyTheRowsOfALocalOrbitalNode) {
 }
 
 TEST(PlanFileTest, WarnsOfOverlapsIdleNodesAndExpiry) {
-  EXPECT_THAT(list_plan_warnings(read_plan_rows({"plan", kHeader + kRow + kRow}), kCluster.nodes,
+  EXPECT_THAT(list_plan_warnings(read_plan_rows({"plan", kHeader + kRow + kRow}), {}, kCluster.nodes,
                                  parse_time("2027-02-01 00:00")),
               testing::ElementsAre(HasSubstr("line 3 overlaps line 2"), "other has no contacts",
                                    HasSubstr("expired")));

@@ -42,12 +42,12 @@ TEST_F(RelayedContactsTest, RouteLimitsTheRateAndTheTime) {
               ElementsAre(create_row(3, kStation, 10, 200, 100), create_row(3, kStation, 4990, 5000, 100)));
 }
 
-TEST_F(RelayedContactsTest, LongerRouteReplacesASlowOrEndedOne) {
+TEST_F(RelayedContactsTest, BothDirectionsOfARingAddUp) {
   add_crosslink(1, 2, /*mbps=*/100);
   add_crosslink(1, 3, /*mbps=*/1000, 0, 5);
-  add_crosslink(3, 2);
+  add_crosslink(3, 2, /*mbps=*/400);
   EXPECT_THAT(list_rows({create_row(2, kStation, 0, 9)}),
-              ElementsAre(create_row(2, kStation, 0, 5), create_row(2, kStation, 5, 9, 100)));
+              ElementsAre(create_row(2, kStation, 0, 5, 500), create_row(2, kStation, 5, 9, 100)));
 }
 
 TEST_F(RelayedContactsTest, RoutesEndAfter24Hops) {
@@ -64,11 +64,20 @@ TEST_F(RelayedContactsTest, PassesShareTheFirstHop) {
               ElementsAre(create_row(2, 101, 0, 5), create_row(4, 103, 0, 5), create_row(3, 102, 0, 5, 400)));
 }
 
-TEST_F(RelayedContactsTest, OmitsPassesThatTheProtocolCannotUse) {
+TEST_F(RelayedContactsTest, OmitsOwnPassesAndThoseWithoutAnUplink) {
   add_crosslink(1, 2);
-  EXPECT_THAT(list_rows({create_row(2, kStation, 0, 5, 600, /*uplink_mbps=*/0)}), IsEmpty());
-  EXPECT_THAT(list_rows({create_row(2, kStation, 0, 9), create_row(kSource, kStation, 3, 20)}),
-              ElementsAre(create_row(2, kStation, 0, 3)));
+  EXPECT_THAT(list_rows({create_row(2, kStation, 0, 5, 600, /*uplink_mbps=*/0),
+                         create_row(kSource, kStation, 3, 20)}),
+              IsEmpty());
+}
+
+TEST_F(RelayedContactsTest, UsesTheEightNearestPasses) {
+  std::vector<Contact> contacts;
+  for (NodeId node = 1; node < 12; ++node) {
+    add_crosslink(node, node + 1, /*mbps=*/10'000);
+    contacts.push_back(create_row(node + 1, kStation, 0, 5));
+  }
+  EXPECT_EQ(list_rows(contacts), std::vector(contacts.begin(), contacts.begin() + 8));
 }
 
 TEST_F(RelayedContactsTest, NodesPartAnswersAsTheWholePlanDoes) {

@@ -5,6 +5,7 @@
 #include "base/core/split_mix.h"
 #include "programs/planning/antenna_limits.h"
 #include "programs/planning/plan_prediction.h"
+#include "programs/planning/pull_deadlines.h"
 #include "programs/planning/replanning.h"
 #include "programs/planning/search/wait_estimator.h"
 
@@ -182,6 +183,67 @@ TEST(WaitEstimatorTest, WeighsTheOutcomesOfAFailedPass) {
   EXPECT_NEAR(estimate.leftover_bytes, 15'000, 100);
   EXPECT_EQ(estimate.last_time, 3600);
   EXPECT_NEAR(estimate_wait(3100).cost, 1, 0.02);
+}
+
+std::vector<Crosslink> create_ring(NodeId node_count, double mbps = 1000, Duration duration = 24h) {
+  std::vector<Crosslink> ring;
+  ring.reserve(node_count);
+  for (NodeId node = 0; node < node_count; ++node)
+    ring.push_back({node, (node + 1) % node_count, kStart, kStart + duration, BitRate::from_mbps(mbps)});
+  return ring;
+}
+
+TEST(CrosslinkGroupTest, NeedsFastLastingLinksWithin24Hops) {
+  const auto list_sizes = [](const std::vector<Crosslink>& crosslinks) {
+    std::vector<std::size_t> sizes;
+    for (const CrosslinkGroup& group :
+         find_crosslink_groups(crosslinks, {kStart, kStart + 24h}, std::array{create_pass(0, 0, 0s, 1h)}))
+      sizes.push_back(group.nodes.size());
+    return sizes;
+  };
+  EXPECT_THAT(list_sizes(create_ring(48)), ElementsAre(48));
+  EXPECT_THAT(list_sizes(create_ring(64)), ElementsAre(25, 25, 14));
+  EXPECT_THAT(list_sizes(create_ring(12, /*mbps=*/100)), IsEmpty());
+  EXPECT_THAT(list_sizes(create_ring(12, /*mbps=*/1000, 12h)), IsEmpty());
+}
+
+TEST(CrosslinkGroupTest, BooksAnotherNodesPassForAPush) {
+  SchedulingProblem problem{{kStart, kStart + 6h}, {{.name = "a", .price = 0.5, .failure_probability = 0}}};
+  problem.passes = {create_pass(1, 0, 10min, 20min), create_pass(2, 0, 65min, 75min),
+                    create_pass(0, 0, 3h, 190min)};
+  problem.traffic.resize(3);
+  problem.traffic[0].pushes = {{.time = kStart + 1h, .payload_bytes = 20e9}};
+  EXPECT_THAT(compute_plan(problem), ElementsAre(testing::Field(&Pass::node, 0)));
+  problem.groups = find_crosslink_groups(create_ring(3), problem.period, problem.passes);
+  const ContactSchedule schedule = schedule_contacts(problem, {});
+  ASSERT_THAT(schedule.reservations, ElementsAre(testing::Field(&Reservation::pass_index, 1)));
+  // 20 GB take 220 s, and their publication 20 s.
+  EXPECT_NEAR(to_seconds(schedule.reservations[0].interval.get_duration()), 230, 15);
+  EXPECT_NEAR(to_seconds(predict_plan(problem, problem.traffic, schedule.reservations).mean_wait.value()),
+              540, 15);
+}
+
+TEST(CrosslinkGroupTest, PlanOfAGroupRespectsEachNodesSlew) {
+  SchedulingProblem problem = create_random_problem(1);
+  problem.groups = find_crosslink_groups(create_ring(4), problem.period, problem.passes);
+  expect_valid_plan(problem, compute_plan(problem, {.effort = 0.1, .advice_window = 10min}));
+}
+
+TEST(SlicedSearchTest, GivesAValidPlanThatIsAsGoodAsAWholeSearch) {
+  SchedulingProblem problem = create_random_problem(2);
+  problem.traffic[1].uplink_targets = {{kStart + 2h, 3e9}};
+  const auto predict_wait = [&](const SearchOptions& options) {
+    const ContactSchedule schedule = schedule_contacts(problem, options);
+    const std::vector<Pass> plan = list_reserved_passes(problem.passes, schedule.reservations);
+    expect_valid_plan(problem, plan);
+    EXPECT_GT(UplinkCurve(problem, plan, 1).get_bytes(kStart + 2h), 3e9);
+    return to_seconds(predict_plan(problem, schedule.traffic, schedule.reservations).mean_wait.value());
+  };
+  const SearchOptions sliced{.effort = 0.05, .minimum_sliced_pass_count = 0};
+  EXPECT_LT(predict_wait(sliced), 1.15 * predict_wait({.effort = 0.05}));
+  problem.groups = find_crosslink_groups(create_ring(4), problem.period, problem.passes);
+  EXPECT_LT(predict_wait(sliced), 1.15 * predict_wait({.effort = 0.05}));
+  EXPECT_EQ(compute_plan(problem, sliced), compute_plan(problem, sliced));
 }
 
 }  // namespace

@@ -44,5 +44,20 @@ TEST(ForecastTest, DailyRateDoesNotDependOnTheLengthOfThePlan) {
   }
 }
 
+TEST(ForecastTest, CrosslinkedNodesSharePassesByDemandAsFarAsTheirRoutesAllow) {
+  const ClusterConfig cluster{.nodes = {{.id = 1}, {.id = 2}, {.id = 3}, {.id = 4, .role = Role::kStation}}};
+  const WallTime start;
+  const ContactPlan plan(0, {{1, 4, start, start + 1000s, BitRate::from_mbps(800), BitRate::from_mbps(8)}},
+                         {{{1, 2, start, start + 24h, BitRate::from_mbps(1000)},
+                           {2, 3, start, start + 24h, BitRate::from_mbps(80)}}});
+  const Forecast forecast =
+      compute_forecast(cluster, plan, {{1, {10e9, 1e9}}, {2, {60e9, 0}}, {3, {30e9, 3e9}}}, 0);
+  for (const auto& [index, push_bytes, pull_bytes] :
+       {std::tuple(0, 30e9, 0.25e9), {1, 60e9, 0.0}, {2, 10e9, 0.75e9}}) {
+    EXPECT_NEAR(forecast.nodes[index].push.capacity_bytes, 0.955 * push_bytes, 1e6) << index;
+    EXPECT_NEAR(forecast.nodes[index].pull.capacity_bytes, 0.955 * pull_bytes, 1e6) << index;
+  }
+}
+
 }  // namespace
 }  // namespace obt

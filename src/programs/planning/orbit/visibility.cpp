@@ -12,13 +12,14 @@
 #include "base/config/text_values.h"
 #include "base/core/parallel_jobs.h"
 #include "programs/planning/orbit/ephemeris.h"
+#include "programs/planning/pass_table.h"
 
 namespace obt {
 namespace {
 
 // The along-track error of a low orbit reaches a few seconds after about a week.
 constexpr Duration kStaleElementAge = 7 * 24h;
-constexpr double kMaximumPairDayCount = 1e6;  // About 5 million passes.
+constexpr double kMaximumPairDayCount = 2.5e6;  // About 12 million passes, in 6 GB of memory.
 constexpr double kMaximumDayCount = 366;
 constexpr double kEdgeToleranceSeconds = 0.001;
 constexpr double kRateScanSeconds = 10;
@@ -218,13 +219,14 @@ Visibility compute_visibility(std::span<const Satellite> satellites, std::span<c
     report_progress(++finished_count / satellites.size());
   });
   Visibility result;
+  std::vector<std::vector<Pass>> passes_by_node;
   for (Visibility& part : parts) {
-    std::ranges::move(part.passes, std::back_inserter(result.passes));
+    passes_by_node.push_back(std::move(part.passes));
     std::ranges::move(part.warnings, std::back_inserter(result.warnings));
   }
   if (skipped_count > 0 && skipped_count == satellites.size())
     throw Error(ErrorCode::kInvalidArgument, "{}", result.warnings.front());
-  std::ranges::stable_sort(result.passes, {}, &Pass::start);
+  result.passes = merge_passes(std::move(passes_by_node));
   return result;
 }
 

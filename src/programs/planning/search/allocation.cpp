@@ -4,8 +4,9 @@ namespace obt {
 
 Allocation::Allocation(const SearchModel& model)
     : model_(model),
+      slice_{.end_pass = static_cast<PassIndex>(model.passes.size())},
       assignments_(model.passes.size()),
-      nodes_(model.passes_by_node.size(), Timeline(model.slew)),
+      nodes_(model.nodes.size(), Timeline(model.slew)),
       antennas_(model.antenna_setups.begin(), model.antenna_setups.end()) {
   std::vector<PassIndex> committed;
   for (PassIndex index = 0; index < model.passes.size(); ++index) {
@@ -15,6 +16,25 @@ Allocation::Allocation(const SearchModel& model)
   std::ranges::stable_sort(committed, {},
                            [&](PassIndex index) { return model.passes[index].committed_window.start; });
   for (const PassIndex index : committed) restore_commitment(index);
+  commit_changes();
+}
+
+Allocation::Allocation(const Allocation& whole, const SearchSlice& slice)
+    : model_(whole.model_),
+      slice_(slice),
+      assignments_(whole.assignments_.begin() + slice.first_pass,
+                   whole.assignments_.begin() + slice.end_pass),
+      nodes_(whole.nodes_),
+      antennas_(whole.antennas_) {}
+
+void Allocation::merge_assignments(PassIndex first_pass, std::span<const Assignment> assignments) {
+  std::vector<PassIndex> changed_indexes;
+  for (PassIndex index = first_pass; index < first_pass + assignments.size(); ++index) {
+    if (get_assignment(index).is_same(assignments[index - first_pass])) continue;
+    changed_indexes.push_back(index);
+    drop_pass(index);
+  }
+  for (const PassIndex index : changed_indexes) change_assignment(index, assignments[index - first_pass]);
   commit_changes();
 }
 
@@ -67,7 +87,7 @@ Window Allocation::find_free_window(PassIndex index, std::uint32_t antenna, Seco
 
 bool Allocation::book_pass(PassIndex index, Assignment assignment) {
   const SearchPass& pass = model_.passes[index];
-  OBT_CHECK(!pass.is_frozen && !assignment.is_empty() && pass.window.intersect(assignment) == assignment);
+  OBT_CHECK(!is_fixed(index) && !assignment.is_empty() && pass.window.intersect(assignment) == assignment);
   drop_pass(index);
   if (!resolve_conflicts(antennas_[assignment.antenna], assignment) ||
       !resolve_conflicts(nodes_[pass.node], assignment))
@@ -79,12 +99,12 @@ bool Allocation::book_pass(PassIndex index, Assignment assignment) {
 bool Allocation::resolve_conflicts(const Timeline& timeline, Window window) {
   while (const Slot* slot = timeline.find_conflict(window)) {
     const PassIndex index = slot->pass_index;
-    if (model_.passes[index].is_frozen) return false;
+    if (is_fixed(index)) return false;
     const Window remainder =
         std::ranges::max(Window{slot->start, window.start - timeline.get_gap()},
                          Window{window.end + timeline.get_gap(), slot->end}, {}, &Window::get_duration);
     if (remainder.get_duration() >= model_.passes[index].minimum_duration) {
-      change_assignment(index, {remainder, assignments_[index].antenna});
+      change_assignment(index, {remainder, get_assignment(index).antenna});
     } else {
       drop_pass(index);
     }
@@ -94,8 +114,9 @@ bool Allocation::resolve_conflicts(const Timeline& timeline, Window window) {
 
 void Allocation::extend_contact(PassIndex index) {
   const SearchPass& pass = model_.passes[index];
-  const Assignment current = assignments_[index];
-  if (pass.is_frozen || current.is_empty() || pass.window == current) return;
+  if (is_fixed(index)) return;
+  const Assignment current = get_assignment(index);
+  if (current.is_empty() || pass.window == current) return;
   Window window = antennas_[current.antenna].find_free_window(current, pass.window);
   if (window != current) window = nodes_[pass.node].find_free_window(current, window);
   if (window != current) change_assignment(index, {window, current.antenna});
@@ -113,7 +134,7 @@ void Allocation::extend_neighbors() {
 
 // Only a neighbor that adjoined the contact can have been limited by it.
 void Allocation::extend_neighbors_on(const Timeline& timeline, const AssignmentChange& change) {
-  const Window current = assignments_[change.pass_index];
+  const Window current = get_assignment(change.pass_index);
   const auto extend_slot_at = [&](Seconds time) {
     const std::size_t index = timeline.find_index(time);
     if (index < timeline.get_slots().size() && timeline.get_slots()[index].start <= time)
@@ -131,14 +152,14 @@ void Allocation::roll_back_changes() {
 }
 
 void Allocation::change_assignment(PassIndex index, Assignment assignment) {
-  if (assignment.is_empty() && assignments_[index].is_empty()) return;
-  changes_.push_back({index, assignments_[index], assignment});
+  if (assignment.is_empty() && get_assignment(index).is_empty()) return;
+  changes_.push_back({index, get_assignment(index), assignment});
   apply_assignment(index, assignment);
 }
 
 void Allocation::apply_assignment(PassIndex index, Assignment assignment) {
   const SearchPass& pass = model_.passes[index];
-  const Assignment previous = std::exchange(assignments_[index], assignment);
+  const Assignment previous = std::exchange(assignments_[index - slice_.first_pass], assignment);
   OBT_CHECK(previous.is_empty() || assignment.is_empty() || previous.antenna == assignment.antenna);
   Slot slot{assignment, index, pass.failure_probability};
   if (!assignment.is_empty()) {

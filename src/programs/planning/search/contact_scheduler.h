@@ -1,4 +1,4 @@
-// Chooses the contacts to book by simulated annealing, with at most one contact for each pass.
+// Chooses the contacts to book by simulated annealing.
 #pragma once
 
 #include "programs/planning/progress_callback.h"
@@ -14,7 +14,8 @@ struct ContactSchedule {
   std::vector<Traffic> traffic;           // The problem's, at the advised push times.
 };
 
-// The same arguments give the same schedule: a count of steps ends the search, not a clock.
+// The same arguments give the same schedule: a count of steps ends the search, not a clock,
+// and the number of cores plays no part.
 ContactSchedule schedule_contacts(const SchedulingProblem& problem, const SearchOptions& options,
                                   const ProgressCallback& report_progress = ignore_progress);
 

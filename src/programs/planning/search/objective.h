@@ -4,6 +4,7 @@
 #pragma once
 
 #include "programs/planning/search/allocation.h"
+#include "programs/planning/search/group_queue.h"
 #include "programs/planning/search/wait_estimator.h"
 
 namespace obt {
@@ -21,11 +22,16 @@ struct SearchPush {
 
 class Objective {
  public:
+  // push_times has an entry for each of get_pushes(), or is empty for the problem's times.
   Objective(const SchedulingProblem& problem, const SearchOptions& options, const SearchModel& model,
-            const Allocation& allocation);
+            const Allocation& allocation, std::span<const Seconds> push_times = {});
+  // For an allocation that is a slice of that of `whole`.
+  Objective(const Objective& whole, const Allocation& allocation);
+
+  void add_groups();  // Call it before the first evaluation. It is costly, and slices do not copy its result.
 
   std::span<const SearchPush> get_pushes() const { return pushes_; }  // By node, then by time.
-  std::uint64_t get_step_count() const { return estimator_.get_step_count(); }
+  std::uint64_t get_step_count() const { return estimator_.get_step_count() + group_step_count_; }
 
   // Each returns the increase in cost. Commit or roll back before the next call.
   double evaluate_changes(std::span<const AssignmentChange> changes);
@@ -43,6 +49,8 @@ class Objective {
     std::uint32_t first_push = 0;
     std::uint32_t end_push = 0;
     double push_interval_seconds = 0;
+    std::uint32_t uplink_owner = 0;  // The first node of a group has the uplink figures of all its nodes.
+    double uplink_reward = 0;
     double uplink_bytes = 0;
     double uplink_demand_bytes = 0;
     double uplink_offset_bytes = 0;  // Keeps the logarithm finite.
@@ -54,21 +62,27 @@ class Objective {
     double uplink_bytes = 0;
   };
 
-  void add_node(const Traffic& traffic, Duration advice_window);
-  void add_targets(std::uint32_t node, const Traffic& traffic, double capacity_margin);
+  void add_pushes(std::uint32_t node, std::span<const Seconds> push_times);
+  GroupQueue& edit_group(std::uint32_t group);
+  double evaluate_groups();
+  void add_uplink(std::uint32_t node);
   double evaluate_targets(const SearchPass& pass, Window before, Window after);
   double evaluate_uplink(const NodeChange& change) const;
   double evaluate_waits(std::uint32_t node, Window changed_window);
   double update_estimates(const NodeState& node, std::uint32_t first_push, Seconds last_changed_time);
   double compute_spacing_cost(std::size_t push_index) const;
 
+  const SchedulingProblem& problem_;
+  const SearchOptions& options_;
   const SearchModel& model_;
   const Allocation& allocation_;
   WaitEstimator estimator_;
-  double uplink_reward_;
   std::vector<NodeState> nodes_;
   std::vector<SearchPush> pushes_;
-  std::vector<NodeChange> node_changes_;
+  std::vector<GroupQueue> groups_;
+  std::uint64_t group_step_count_ = 0;
+  std::vector<std::uint32_t> changed_groups_;
+  std::vector<NodeChange> node_changes_;  // By uplink_owner.
   std::vector<std::pair<std::size_t, SearchPush>> replaced_pushes_;
   std::vector<std::pair<TargetState*, double>> replaced_targets_;  // With their previous missing_bytes.
 };

@@ -16,7 +16,12 @@ SearchModel::SearchModel(const SchedulingProblem& problem, const SearchOptions& 
     : origin(std::chrono::floor<std::chrono::seconds>(problem.period.start)),
       end_time(to_window(problem.period).end),
       slew(round_up(problem.slew)),
-      passes_by_node(problem.traffic.size()) {
+      nodes(problem.traffic.size()),
+      passes_by_group(problem.groups.size()) {
+  for (std::uint32_t group = 0; group < problem.groups.size(); ++group) {
+    for (const std::uint32_t node : problem.groups[group].nodes) nodes[node].group = group;
+  }
+  passes.reserve(problem.passes.size());
   std::vector<std::uint32_t> first_antennas;
   for (const Station& station : problem.stations) {
     first_antennas.push_back(antenna_setups.size());
@@ -48,7 +53,9 @@ void SearchModel::add_pass(const Pass& pass, const Station& station, std::uint32
   const Duration rounding = std::chrono::seconds(window.get_duration()) - (pass.end - pass.start);
   const Seconds minimum_duration = std::clamp(
       round_up(std::max<Duration>(station.minimum_contact, 1s) + rounding), 1, window.get_duration());
-  passes_by_node[pass.node].push_back(passes.size());
+  SearchNode& node = nodes[pass.node];
+  node.passes.push_back(passes.size());
+  if (node.group != kNoGroup) passes_by_group[node.group].push_back(passes.size());
   passes.push_back({.window = window,
                     .minimum_duration = station.books_whole_passes ? window.get_duration() : minimum_duration,
                     .node = pass.node,
@@ -61,6 +68,10 @@ void SearchModel::add_pass(const Pass& pass, const Station& station, std::uint32
                                            (1 - station.failure_probability) / window.get_duration()),
                     .cost_per_second =
                         static_cast<float>((station.price > 0 ? station.price : -kSpareMinuteReward) / 60)});
+  const double uplink_bytes_per_second = passes.back().uplink_bytes_per_second;
+  node.uplink_bytes += uplink_bytes_per_second * window.get_duration();
+  node.highest_uplink_bytes_per_second =
+      std::max(node.highest_uplink_bytes_per_second, uplink_bytes_per_second);
   double preceding_bytes = 0;
   for (const Contact& row : pass.rows) {
     const double start = row.start == pass.start ? window.start : to_seconds(row.start - origin);

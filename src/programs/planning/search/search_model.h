@@ -22,6 +22,23 @@ struct SearchPass {
   bool is_frozen = false;
 };
 
+inline constexpr std::uint32_t kNoGroup = UINT32_MAX;
+
+struct SearchNode {
+  std::vector<PassIndex> passes;
+  std::uint32_t group = kNoGroup;
+  double uplink_bytes = 0;  // Of all its passes.
+  double highest_uplink_bytes_per_second = 1;
+};
+
+// The part of the period that one search may change. Slices that run at the same time do not overlap.
+struct SearchSlice {
+  Window window{INT32_MIN / 2, INT32_MAX / 2};
+  PassIndex first_pass = 0;  // The passes that start in `window`.
+  PassIndex end_pass = 0;
+  int concurrent_count = 1;
+};
+
 struct SearchModel {
   SearchModel(const SchedulingProblem& problem, const SearchOptions& options);
 
@@ -35,7 +52,8 @@ struct SearchModel {
   std::vector<Seconds> antenna_setups;  // For the antennas of all stations.
   std::vector<SearchPass> passes;       // In the order of the problem's.
   std::vector<RateStep> steps;
-  std::vector<std::vector<PassIndex>> passes_by_node;
+  std::vector<SearchNode> nodes;
+  std::vector<std::vector<PassIndex>> passes_by_group;
 
  private:
   void add_pass(const Pass& pass, const Station& station, std::uint32_t first_antenna,

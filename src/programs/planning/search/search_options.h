@@ -13,6 +13,8 @@ struct SearchOptions {
   double uplink_weight = 1;       // Multiplies the reward for uplink capacity.
   double change_cost = 1;         // Of booking or cancelling a contact while commitments last.
   Duration advice_window{};       // The search may move each checkpoint by this much, either way.
+  std::size_t minimum_sliced_pass_count =
+      100'000;  // From this size on, it runs in slices of time, on all cores.
 };
 
 }  // namespace obt
