@@ -179,7 +179,8 @@ paths:
           in: query
           schema: {type: string}
           description: >
-            Part of the name of the orbital node, a custodian, the stream or the file, in any letter case. Streams and
+            Part of the name of the orbital node, a custodian, the stream or the file, in any letter case. A node's
+            whole name selects no other node. Streams and
             files are searched in the unfinished and the last 100,000 final transfers.
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/before"
@@ -417,7 +418,7 @@ paths:
         - &pass_node {name: node, in: query, schema: {type: string}, description: Only this orbital node's or station's passes.}
         - &pass_search {name: search, in: query, schema: {type: string}, description: The same for part of a name.}
       responses:
-        "200": {description: "`counts`, `deleted_count` (of the visible transfers), `problems`, `nodes` and `passes`", content: {application/json: {}}}
+        "200": {description: "`counts`, `deleted_count` (of the visible transfers), `is_token_restricted`, `problems`, `nodes` and `passes`", content: {application/json: {}}}
         default: *error
   /v1/passes:
     get:

@@ -81,7 +81,12 @@ std::optional<CatalogSearch> parse_search(const ApiCall& call) {
   if (search.text.empty()) return std::nullopt;
   call.node.read_cluster([&](const ClusterConfig& cluster) {
     for (const NodeConfig& node : cluster.nodes) {
-      if (to_lower_case(node.name).find(search.text) != std::string::npos) search.nodes[node.id] = node.name;
+      const std::string name = to_lower_case(node.name);
+      if (name == search.text) {  // "sat-1" must not select sat-10.
+        search.nodes = {{node.id, node.name}};
+        break;
+      }
+      if (name.find(search.text) != std::string::npos) search.nodes[node.id] = node.name;
     }
   });
   return search;
@@ -141,6 +146,7 @@ HttpResponse show_overview(const ApiCall& call) {
        {"time", snapshot.time},
        {"counts", describe_state_counts(overview.counts)},
        {"deleted_count", overview.counts.deleted_count},
+       {"is_token_restricted", call.token.is_restricted()},
        {"single_copy_bytes", overview.single_copy_bytes},
        {"problems", describe_problems(overview.problems, overview.get_node_name)},
        {"nodes", describe_nodes(overview, newest_pushes, count_station_passes(call, snapshot.time))},

@@ -12,6 +12,7 @@ from selenium.webdriver.support.ui import WebDriverWait
 
 def start_browser():
     options = webdriver.ChromeOptions()
+    options.accept_insecure_certs = True  # Each test fleet has its own CA.
     for switch in (
         "headless",
         "disable-gpu",

@@ -14,6 +14,7 @@ import threading
 
 import pytest
 from archive_cluster import ArchiveCluster
+from browser_support import click_button, get_text
 from command_support import list_transfers, open_connection, push_path, send_request, write_random_file
 from lab_support import run_obt, wait_until
 from s3_support import create_certificate
@@ -295,3 +296,22 @@ def test_rotation_stops_for_a_satellite_that_missed_a_step(cluster):
     )
     assert run_keygen("--retire").returncode == 0
     assert "retired" in key_path.read_text()
+
+
+@pytest.mark.parametrize("tls_cluster", ["s3"], indirect=True)
+def test_dashboard_works_over_tls_and_tells_a_restricted_token_that_streams_are_hidden(
+    browser, tls_cluster, tmp_path
+):
+    tls_cluster.start_nodes(*tls_cluster.nodes)
+    transfer = push_path(tls_cluster, write_random_file(tmp_path / "model.pt"), "--wait")
+    url = tls_cluster.run_json("archive-1", "dashboard")["url"]
+    assert url.startswith("https://")
+    browser.get(url)
+    click_button(browser, "model.pt")
+    wait_until(lambda: transfer["sha256"] in get_text(browser, "dialog"))
+    assert "s3://" in get_text(browser, "dialog")
+
+    options = create_token(tls_cluster, "archive-1", "other", "--role", "read", "--stream-prefix", "other")
+    browser.get(f"{url.partition('#')[0]}#token={options['env']['OBT_TOKEN']}")
+    wait_until(lambda: "hidden from this token" in get_text(browser, "#checkpoints"))
+    assert "model.pt" not in get_text(browser, "main")

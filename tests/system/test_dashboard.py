@@ -184,3 +184,50 @@ def test_dialog_of_a_planned_pass_follows_it_when_it_begins(browser, start_clust
         .find((bar) => bar.textContent.includes('over gs-02'))?.dispatchEvent(new Event('click'))"""
     wait_until(lambda: browser.execute_script(script))
     wait_until(lambda: "in progress" in get_text(browser, "dialog"))
+
+
+def test_name_of_a_node_selects_no_longer_name(browser, start_cluster, tmp_path):
+    cluster = start_cluster(
+        nodes=("sat-1", "sat-10", "gs-01", "archive-1"),
+        contacts=[f"{node},gs-01,0,3600,200,50,2,10,1" for node in ("sat-1", "sat-10")],
+    )
+    for node in ("sat-1", "sat-10"):
+        cluster.run_command(node, "push", write_random_file(tmp_path / "file"), "--stream", "s", "--wait")
+    browser.get(f"{cluster.dashboard_url}&state=")
+    sections = ("#nodes", "#checkpoints", "#transfers", "#passes", "#pass-history")
+    wait_until(lambda: all("sat-10" in get_text(browser, section) for section in sections))
+    click_button(browser, "sat-1")
+    wait_until(lambda: not any("sat-10" in get_text(browser, section) for section in sections))
+    assert all("sat-1" in get_text(browser, section) for section in sections)
+
+
+def test_new_order_or_filter_shows_the_first_page_of_passes(browser, start_cluster):
+    stations = [f"gs-{index}" for index in range(6)]
+    cluster = start_cluster(
+        nodes=("sat-01", *stations, "archive-1"),
+        contacts=[f"sat-01,{station},0,3600,20,5,2,10,1" for station in stations],
+    )
+    browser.get(cluster.dashboard_url)
+    for change_selection in (
+        lambda: Select(browser.find_element(By.CSS_SELECTOR, "[aria-label=Order]")).select_by_value("newest"),
+        lambda: browser.find_element(By.CSS_SELECTOR, "[aria-label=Filter]").send_keys("sat"),
+    ):
+        wait_until(lambda: "1 to 5 of" in get_text(browser, "#pass-history"))
+        browser.find_element(By.CSS_SELECTOR, "#pass-history .pager button:last-child").click()
+        assert "6 to " in get_text(browser, "#pass-history")
+        change_selection()
+    wait_until(lambda: "1 to 5 of" in get_text(browser, "#pass-history"))
+
+
+def test_address_keeps_the_position_of_the_timeline(browser, cluster):
+    browser.get(f"{cluster.dashboard_url}&zoom=4&position=0.25")
+    wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "#passes svg"))
+    assert "position=0.25" in browser.current_url
+
+
+def test_token_field_survives_a_long_paste(browser, cluster):
+    address, token = cluster.dashboard_url.split("#token=")
+    browser.get(f"{address}#token={'x' * 100_000}")
+    wait_until(lambda: "rejects this token" in get_text(browser, "#login"))
+    browser.find_element(By.CSS_SELECTOR, "#login input").send_keys(token)
+    wait_until(lambda: "gs-01" in get_text(browser, "#nodes"))

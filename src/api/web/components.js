@@ -150,6 +150,11 @@ class PagedView {
     this.#renderPage = renderPage;
   }
 
+  // Takes effect at the next showItems().
+  resetPage() {
+    this.#pageIndex = 0;
+  }
+
   showItems(items, pageIndex = this.#pageIndex) {
     const pageCount = Math.ceil(items.length / this.#pageSize);
     this.#pageIndex = Math.max(0, Math.min(pageIndex, pageCount - 1));

@@ -2,6 +2,7 @@
 
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10000;
+const MAXIMUM_INPUT_LENGTH = 1000;  // The node rejects a request whose headers are too long, whatever its token.
 const STALE_AGE_MS = 3 * REFRESH_INTERVAL_MS;
 const TRANSFER_PAGE_SIZE = 15;
 const LISTED_PASS_COUNT = 200;
@@ -15,7 +16,7 @@ const state = {
 const actions = {
   selectNode(name) {
     textFilter.value = name;
-    showTransferPage([]);
+    showFirstPages();
   },
   showTransfer: (id) => selectDetails({ kind: "transfer", id }),
   showPass(pass) {
@@ -34,16 +35,16 @@ const heading = createElement("h1", {}, "obt");
 const connectionStatus = createElement("span", { id: "connection" });
 const dialogStatus = createElement("div");
 const textFilter = createElement("input", {
-  type: "search", "aria-label": "Filter", placeholder: "Filter by node, stream or file", oninput: () => showTransferPage([]),
+  type: "search", "aria-label": "Filter", placeholder: "Filter by node, stream or file", oninput: showFirstPages,
 });
 const stateFilter = renderSelect("State", {
   "queued,active,failed": "Unfinished", failed: "Failed", visible: "Visible", "refused,abandoned": "Refused or abandoned", "": "All",
 }, () => showTransferPage([]));
-const passOrder = renderSelect("Order", { lost: "Most lost capacity first", newest: "Newest first" }, refreshPage);
-const passPeriod = renderSelect("Period", { "24h": "Last day", "1h": "Last hour", "7d": "Last week", "": "All" }, refreshPage);
+const passOrder = renderSelect("Order", { lost: "Most lost capacity first", newest: "Newest first" }, showFirstPasses);
+const passPeriod = renderSelect("Period", { "24h": "Last day", "1h": "Last hour", "7d": "Last week", "": "All" }, showFirstPasses);
 const [problemList, tiles, transferList, tokenNotice] = Array.from({ length: 4 }, () => createElement("div"));
 const nodeList = new PagedView(10, (nodes) => renderNodeTable(nodes, state.overview.time, actions));
-const checkpointList = new PagedView(5, (nodes) => renderCheckpointTable(nodes, state.overview.time, actions));
+const checkpointList = new PagedView(5, (nodes) => renderCheckpointTable(nodes, state.overview, actions));
 const passList = new PagedView(5, (passes) => renderPassTable(passes, formatDateTime, actions.showPass, {
   "Lost capacity": (pass) => formatBytes(pass.lost_bytes),
   "Packet loss": (pass) => formatDirections(pass, "loss", formatLoss),
@@ -82,7 +83,7 @@ function readAddress() {
     if (control.selectedIndex === -1) control.selectedIndex = 0;
   }
   const kind = ["transfer", "pass"].find((name) => parameters.get(name));
-  state.pageCursors = [];
+  resetPages();
   if (!kind) dialog.element.close();
   selectDetails(kind && { kind, id: parameters.get(kind) });
 }
@@ -96,7 +97,8 @@ function writeAddress() {
 }
 
 async function fetchDocument(path, parameters = {}) {
-  const token = (sessionStorage.token ?? "").replace(/[^!-~]/g, "?");  // fetch() throws on a non-ASCII header.
+  // fetch() throws on a non-ASCII header.
+  const token = (sessionStorage.token ?? "").slice(0, MAXIMUM_INPUT_LENGTH).replace(/[^!-~]/g, "?");
   const response = await fetch(`v1/${path}?${new URLSearchParams(parameters)}`, {
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
@@ -109,6 +111,21 @@ async function fetchDocument(path, parameters = {}) {
 function showTransferPage(pageCursors) {
   state.pageCursors = pageCursors;
   writeAddress();
+  refreshPage();
+}
+
+function resetPages() {
+  state.pageCursors = [];
+  for (const view of [timeline, passList, checkpointList, nodeList]) view.resetPage();
+}
+
+function showFirstPages() {
+  resetPages();
+  showTransferPage([]);
+}
+
+function showFirstPasses() {
+  passList.resetPage();
   refreshPage();
 }
 
@@ -143,8 +160,16 @@ async function fetchDetails({ kind, id }) {
   }
 }
 
+// Returns a predicate for a name or a message. As in the API, a node's whole name selects no other node.
+function createFilter(filterText, nodes) {
+  const text = filterText.toLowerCase();
+  const names = nodes.map((node) => node.name.toLowerCase());
+  const longerNames = names.includes(text) ? names.filter((name) => name !== text && name.includes(text)) : [];
+  return (subject) => longerNames.reduce((rest, name) => rest.replaceAll(name, ""), subject.toLowerCase()).includes(text);
+}
+
 function showOverview(overview, filterText) {
-  const matchesFilter = (name) => name.toLowerCase().includes(filterText.toLowerCase());
+  const matchesFilter = createFilter(filterText, overview.nodes);
   const nodes = overview.nodes.filter((node) => matchesFilter(node.name));
   const orbitalNodes = nodes.filter((node) => node.role === "orbital");
   const getPushTime = (node) => Date.parse(node.newest_push?.submit_time) || 0;
@@ -192,7 +217,7 @@ let latestRefreshNumber = 0;
 
 async function refreshPage() {
   const refreshNumber = ++latestRefreshNumber;
-  const search = textFilter.value.trim();
+  const search = textFilter.value.trim().slice(0, MAXIMUM_INPUT_LENGTH);
   const replies = await Promise.all([
     fetchDocument("overview", { search }),
     fetchDocument("passes", { search, order: passOrder.value, within: passPeriod.value, limit: LISTED_PASS_COUNT }),

@@ -81,10 +81,11 @@ function renderNodeTable(nodes, now, actions) {
   }, nodes, (node) => node.name);
 }
 
-function renderCheckpointTable(nodes, now, actions) {
+function renderCheckpointTable(nodes, { time: now, is_token_restricted: isRestricted }, actions) {
+  const absenceText = isRestricted ? "none, or hidden from this token" : "none";
   return renderTable({
     Node: (node) => renderNodeName(node, actions),
-    Name: ({ newest_push: push }) => (push ? renderLink(push.name, () => actions.showTransfer(push.id)) : "none"),
+    Name: ({ newest_push: push }) => (push ? renderLink(push.name, () => actions.showTransfer(push.id)) : absenceText),
     Stream: (node) => node.newest_push?.stream ?? "–",
     Pushed: (node) => formatRelativeTime(node.newest_push?.submit_time, now),
     "Compression saved, in all pushes": (node) => formatSaving([node]),

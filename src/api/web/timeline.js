@@ -42,7 +42,7 @@ function assignLanes(passes) {
 
 class Timeline {
   #rows = new PagedView(12, (rows) => this.#renderRows(rows));
-  #grouping = renderSelect("Rows", { node: "By orbital node", station: "By station" }, () => this.#redraw());
+  #grouping = renderSelect("Rows", { node: "By orbital node", station: "By station" }, () => this.resetPage());
   #zoom = renderSelect("Zoom", { 1: "Whole period", 4: "Zoom 4×", 16: "Zoom 16×", 64: "Zoom 64×" }, () => this.#redraw());
   #position = createElement("input", {
     type: "range", min: 0, max: 1, step: "any", hidden: true, "aria-label": "Position", oninput: () => this.#redraw(),
@@ -64,6 +64,12 @@ class Timeline {
 
   getControls() {
     return { rows: this.#grouping, zoom: this.#zoom, position: this.#position };
+  }
+
+  // Also applies the values of the controls.
+  resetPage() {
+    this.#rows.resetPage();
+    this.#redraw();
   }
 
   showPasses(passes, now) {
