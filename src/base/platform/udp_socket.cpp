@@ -14,9 +14,6 @@ constexpr std::uint64_t kMinimumAccumulationBytes = kKibibyte;
 constexpr std::uint64_t kMaximumAccumulationBytes = 2 * kMebibyte;
 constexpr BitRate kMinimumAccumulationRate{8'000'000};
 
-constexpr std::uint64_t kReceiveThreadBacklogBytes = 2 * kMaximumAccumulationBytes;
-constexpr std::uint64_t kReceiveThreadReadBytes = 256 * kKibibyte;  // In one call, which needs UDP_GRO.
-
 int read_buffer_bytes(int socket, int option) {
   int size_bytes = 0;
   socklen_t option_size = sizeof size_bytes;
@@ -55,12 +52,23 @@ void UdpSocket::send_datagrams(NodeId peer, ByteView batch, std::size_t datagram
   const SocketAddress* address = resolver_.find_address(peer);
   if (address == nullptr) return;
   recent_sent_bytes_ += batch.size();
-  if (send_thread_.should_queue_batch(loop_.get_time(), batch.size())) {
-    send_thread_.queue_batch({socket_.get(), *address, Buffer::copy_from(batch), datagram_size});
+  send_threads_.record_batch(loop_.get_time(), batch.size());
+  if (send_threads_.should_queue_batch()) {
+    send_threads_.queue_batch({socket_.get(), *address, Buffer::copy_from(batch), datagram_size});
     return flush_timer_.arm_after(0s);
   }
   if (!send_segmented_batch(socket_.get(), *address, batch, datagram_size))
     report_send_error(peer, datagram_size, errno);
+}
+
+void UdpSocket::send_plaintext(NodeId peer, const Buffer& batch, std::size_t datagram_size,
+                               const SharedEncryptor& encryptor) {
+  const SocketAddress* address = resolver_.find_address(peer);
+  if (address == nullptr) return;
+  recent_sent_bytes_ += batch.size();
+  send_threads_.record_batch(loop_.get_time(), batch.size());
+  send_threads_.queue_batch({socket_.get(), *address, batch, datagram_size, encryptor});
+  flush_timer_.arm_after(0s);
 }
 
 std::size_t UdpSocket::get_header_bytes(NodeId peer) {
@@ -84,8 +92,8 @@ Duration UdpSocket::receive_datagrams(const BatchHandler& handler) {
   const MonotonicTime now = loop_.get_time();
   const Duration interval = now - std::exchange(last_receive_time_, now);
   while (receive_messages(handler)) {
-    // The receive thread may empty the socket, so the next call must not wait until it is readable.
-    if (loop_.get_time() >= now + kMaximumReceiveDuration) return receive_thread_.is_active() ? 1ns : 0ns;
+    // The receive threads may empty the socket, so the next call must not wait until it is readable.
+    if (loop_.get_time() >= now + kMaximumReceiveDuration) return receive_threads_.is_active() ? 1ns : 0ns;
   }
   return update_accumulation_time(now, interval, received_bytes_ - initial_bytes);
 }
@@ -103,23 +111,26 @@ Duration UdpSocket::update_accumulation_time(MonotonicTime now, Duration interva
 }
 
 bool UdpSocket::receive_messages(const BatchHandler& handler) {
-  if (receive_thread_.is_active()) {
-    receive_thread_.take_messages(messages_);
+  if (receive_threads_.is_active()) {
+    receive_threads_.take_messages(messages_);
   } else {
     messages_->read_socket(socket_.get());
+    if (messages_->is_full() && receive_detector_.get_thread_count() > 0)
+      receive_threads_.start_reading(receive_detector_.get_thread_count());
   }
   const std::size_t read_bytes = messages_->count_bytes();
   received_bytes_ += read_bytes;
-  backlog_bytes_ = messages_->is_full() ? backlog_bytes_ + read_bytes : 0;
-  if (backlog_bytes_ >= kReceiveThreadBacklogBytes && read_bytes >= kReceiveThreadReadBytes &&
-      !receive_thread_.is_active())
-    receive_thread_.start_reading();
+  receive_detector_.record_bytes(loop_.get_time(), read_bytes);
   for (std::size_t index = 0; index < messages_->get_count(); ++index) {
     const ReceivedMessages::Message message = messages_->get_message(index);
     receive_delay_ = message.receive_delay;
-    if (!message.batch.empty()) handler(message.source, message.batch, message.datagram_size);
+    if (message.decryptor != nullptr) {
+      message.decryptor->handle_plaintext(message.batch, message.datagram_size);
+    } else if (!message.batch.empty()) {
+      handler(message.source, message.batch, message.datagram_size);
+    }
   }
-  return messages_->is_full();
+  return messages_->is_full() || receive_threads_.is_active();
 }
 
 }  // namespace obt

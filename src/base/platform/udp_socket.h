@@ -1,13 +1,14 @@
 // A node's UDP socket, with segmentation offload in both directions.
 //
-// A second thread makes the system calls of a direction that is too fast for the loop's thread alone.
+// Further threads encrypt, decrypt and make the system calls of a direction that is too fast for the loop's
+// thread.
 #pragma once
 
 #include "base/core/datagram_socket.h"
 #include "base/platform/file_descriptor.h"
 #include "base/platform/peer_resolver.h"
-#include "base/platform/receive_thread.h"
-#include "base/platform/send_thread.h"
+#include "base/platform/receive_threads.h"
+#include "base/platform/send_threads.h"
 
 namespace obt {
 
@@ -21,6 +22,10 @@ class UdpSocket final : public DatagramSocket {
             PortUse port_use = PortUse::kExclusive);
 
   void send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) override;
+  bool has_send_threads() const override { return send_threads_.is_fast(); }
+  void send_plaintext(NodeId peer, const Buffer& batch, std::size_t datagram_size,
+                      const SharedEncryptor& encryptor) override;
+  void set_decryptor(const SharedDecryptor& decryptor) override { receive_threads_.set_decryptor(decryptor); }
   // Returns once the socket is empty, or after about 1 ms so that the loop can run its timers.
   // The result is how long datagrams should then accumulate. Unless it is 0, call again after that time even
   // if the socket is not readable.
@@ -40,10 +45,10 @@ class UdpSocket final : public DatagramSocket {
   FileDescriptor socket_;
   PeerResolver resolver_;
   std::unique_ptr<ReceivedMessages> messages_ = std::make_unique<ReceivedMessages>();
-  ReceiveThread receive_thread_{socket_.get()};
-  std::uint64_t backlog_bytes_ = 0;  // Received since the socket was last empty.
-  SendThread send_thread_;
-  Timer flush_timer_{loop_, [this] { send_thread_.flush_batches(); }};
+  ReceiveThreads receive_threads_{socket_.get()};
+  FastLinkDetector receive_detector_;
+  SendThreads send_threads_;
+  Timer flush_timer_{loop_, [this] { send_threads_.flush_batches(); }};
   std::uint64_t received_bytes_ = 0;
   std::size_t buffer_bytes_ = 0;
   MonotonicTime last_receive_time_;

@@ -38,6 +38,11 @@ struct PathEstimate {
   }
 };
 
+// Bounds the bundles per second that the engines of both ends handle.
+inline std::uint64_t compute_minimum_fragment_bytes(BitRate rate) {
+  return std::clamp<std::uint64_t>(compute_capacity_bytes(rate, 80us), kMinimumSegmentBytes, kMebibyte);
+}
+
 // None of these methods calls back into the convergence layer.
 class ConvergenceHost {
  public:

@@ -1,4 +1,4 @@
-// What a link needs above 5 Gbit/s: a larger window, and threads for its system calls.
+// What a link needs above 5 Gbit/s: a larger window, and threads for its encryption and system calls.
 #include <gtest/gtest.h>
 
 #include "base/platform/udp_socket.h"
@@ -38,6 +38,94 @@ TEST(FastLinkTest, KeepsTheDefaultWindowIfThePeerAnnouncesNone) {
   EXPECT_LT(sent_bytes, kDefaultWindowBytes * 104 / 100);  // Headers add 3.2%.
 }
 
+TEST(FastLinkTest, BatchCiphersFillTheLinkAndRejectReplaysDuringAndAfterAContact) {
+  const TestPass pass{.end = 3s};
+  TestNetwork network(LinkProtocol::kCompact);
+  network.uses_batch_ciphers = true;
+  network.set_plan({pass});
+  network.set_passes({pass});
+  network.offer_bundles(kOrbital, kStation);
+  network.run_to(2s);
+  std::vector<CapturedDatagram> captured;
+  network.filter_datagram = [&](const CapturedDatagram& datagram) {
+    if (datagram.to == kStation && datagram.bytes.size() > 1400) captured.push_back(datagram);
+    return true;
+  };
+  network.run_to(2100ms);
+  network.filter_datagram = nullptr;
+  const auto replay_datagrams = [&] {
+    const std::uint64_t earlier_count = network.batch_decryption_count;
+    for (const CapturedDatagram& datagram : captured) network.deliver_datagram(datagram);
+    network.scheduler.run_for(1ms);
+    EXPECT_GE(network.batch_decryption_count - earlier_count, captured.size());
+  };
+
+  network.run_to(2500ms);
+  replay_datagrams();
+  network.run_to(5s);
+  EXPECT_GT(network.get_link(kStation).get_rejected_packet_counts().replayed, captured.size() * 8 / 10);
+  EXPECT_GT(network.compute_efficiency(kOrbital, kStation), 0.9);
+  const LinkStatus closed = network.get_status(kStation, kOrbital);
+  ASSERT_EQ(closed.state, ContactState::kClosed);
+  replay_datagrams();
+  EXPECT_EQ(network.get_status(kStation, kOrbital).received_bytes, closed.received_bytes);
+}
+
+// The packets of one session around the end of its first key epoch.
+class BatchCipherTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kDatagramBytes = 100;
+
+  static Bytes create_plaintext(Range packet_numbers) {
+    Bytes batch = SeededRandom(1).draw_bytes(packet_numbers.size() * kDatagramBytes);
+    visit_datagrams(MutableByteView(batch), kDatagramBytes, [&](MutableByteView datagram) {
+      write_short_header({PacketKind::kSegment, 1, static_cast<std::uint32_t>(packet_numbers.begin++)},
+                         datagram);
+    });
+    return batch;
+  }
+
+  Bytes encrypt_each_packet(Range packet_numbers) const {
+    Bytes batch = create_plaintext(packet_numbers);
+    visit_datagrams(MutableByteView(batch), kDatagramBytes, [&](MutableByteView datagram) {
+      session.encrypt_in_place(packet_numbers.begin++,
+                               build_associated_data(*parse_short_header(datagram), token),
+                               datagram.subspan(kShortHeaderBytes));
+    });
+    return batch;
+  }
+
+  const SessionCipher session{PairKey{1}, {.sender = 1}, 2};
+  const SessionToken token{7};
+};
+
+TEST_F(BatchCipherTest, UsesTheKeyAndNonceOfEachPacketNumber) {
+  for (const std::uint64_t first : {0UL, kPacketsPerKey - 5, kPacketsPerKey, 2 * kPacketsPerKey}) {
+    const BatchCipher cipher(session, first, token);
+    const Bytes plaintext = create_plaintext({first, first + 5});
+    Bytes batch = plaintext;
+    cipher.encrypt_batch(batch, kDatagramBytes);
+    EXPECT_EQ(batch, encrypt_each_packet({first, first + 5}));
+    ASSERT_TRUE(cipher.decrypt_batch(batch, kDatagramBytes));
+    constexpr std::size_t kPrefixBytes = kDatagramBytes - kAuthenticationTagBytes;
+    EXPECT_EQ(as_text(batch).substr(kDatagramBytes, kPrefixBytes),
+              as_text(plaintext).substr(kDatagramBytes, kPrefixBytes));
+  }
+}
+
+TEST_F(BatchCipherTest, LeavesABatchUnchangedUnlessAllOfItIsAuthentic) {
+  const BatchCipher cipher(session, 0, token);
+  std::vector<Bytes> batches{encrypt_each_packet({kPacketsPerKey - 2, kPacketsPerKey + 2}),
+                             encrypt_each_packet({2 * kPacketsPerKey, 2 * kPacketsPerKey + 4})};
+  for (std::size_t offset = 0; offset < 4 * kDatagramBytes; ++offset)
+    batches.emplace_back(encrypt_each_packet({0, 4}))[offset] ^= 1;
+  for (const Bytes& expected : batches) {
+    Bytes batch = expected;
+    EXPECT_FALSE(cipher.decrypt_batch(batch, kDatagramBytes));
+    EXPECT_EQ(batch, expected);
+  }
+}
+
 // Two sockets on loopback. Their clock is virtual, so the test decides which rate they measure.
 class SocketThreadsTest : public testing::Test {
  protected:
@@ -62,9 +150,9 @@ class SocketThreadsTest : public testing::Test {
 };
 
 // The nonce is the packet number. A small socket buffer may drop packets, which leaves gaps.
-TEST_F(SocketThreadsTest, NoNonceRepeatsOrIsOvertakenWhenTheSendThreadStartsAndStops) {
+TEST_F(SocketThreadsTest, NoNonceRepeatsOrIsOvertakenWhenTheSendThreadsStartAndStop) {
   constexpr std::size_t kContentBytes = 8000;
-  constexpr int kFastPacketCount = 2600;  // More than 8 Gbit/s for 20 ms.
+  constexpr int kFastPacketCount = 1300;  // More than 4 Gbit/s for 20 ms.
   DatagramBatch batch(sender);
   OutboundSession session(PairKey{1}, {.sender = 1}, 2, batch);
   std::uint64_t end_packet_number = 0;
@@ -98,16 +186,25 @@ TEST_F(SocketThreadsTest, NoNonceRepeatsOrIsOvertakenWhenTheSendThreadStartsAndS
   }
 }
 
-TEST_F(SocketThreadsTest, ReceiveThreadDeliversABacklogInOrder) {
-  ReceiveThread thread(receiver.get_descriptor());
+TEST_F(SocketThreadsTest, ReceiveThreadsDecryptABacklogAndDeliverItInOrder) {
+  ReceiveThreads threads(receiver.get_descriptor());
+  const auto decrypt_odd_batch = [](MutableByteView batch, std::size_t) {
+    batch[1] += batch[0] % 2;
+    return batch[0] % 2 == 1;
+  };
+  threads.set_decryptor(std::make_shared<BatchDecryptor>(BatchDecryptor{decrypt_odd_batch}));
   auto messages = std::make_unique<ReceivedMessages>();
-  for (const std::uint8_t message_count : {0, 5, 16, 150}) {
-    for (std::uint8_t index = 0; index < message_count; ++index) sender.send_datagrams(2, {&index, 1}, 1);
-    for (int next_index = 0; next_index < message_count || thread.is_active();) {
-      if (!thread.is_active()) thread.start_reading();
-      thread.take_messages(messages);
-      for (std::size_t index = 0; index < messages->get_count(); ++index)
-        ASSERT_EQ(messages->get_message(index).batch[0], next_index++);
+  for (const std::uint8_t message_count : {5, 16, 180}) {
+    for (std::uint8_t index = 0; index < message_count; ++index) sender.send_datagrams(2, Bytes{index, 0}, 2);
+    for (int next_index = 0; next_index < message_count || threads.is_active();) {
+      if (!threads.is_active()) threads.start_reading(/*thread_count=*/3);
+      threads.take_messages(messages);
+      for (std::size_t index = 0; index < messages->get_count(); ++index, ++next_index) {
+        const ReceivedMessages::Message message = messages->get_message(index);
+        ASSERT_EQ(message.batch[0], next_index);
+        ASSERT_EQ(message.batch[1], next_index % 2);
+        ASSERT_EQ(message.decryptor != nullptr, next_index % 2 == 1);
+      }
     }
   }
 }

@@ -222,7 +222,11 @@ void TestNetwork::deliver_datagram(CapturedDatagram datagram) {
   node.loop.schedule_callback(node.loop.get_time(), [&node, time = node.loop.get_time(),
                                                      bytes = std::move(datagram.bytes)]() mutable {
     node.arrival_time = time;
-    node.link_threads.handle_datagrams(0, bytes, bytes.size());
+    const SharedDecryptor decryptor = node.network.uses_batch_ciphers ? node.decryptor : nullptr;
+    if (!decryptor || !decryptor->decrypt_batch(bytes, bytes.size()))
+      return node.link_threads.handle_datagrams(0, bytes, bytes.size());
+    ++node.network.batch_decryption_count;
+    decryptor->handle_plaintext(bytes, bytes.size());
   });
 }
 

@@ -124,6 +124,8 @@ class TestNetwork {
   VirtualScheduler scheduler;
   ClusterConfig cluster;  // start_node() gives it to the node, unless cluster_overrides has another.
   std::map<NodeId, ClusterConfig> cluster_overrides;
+  bool uses_batch_ciphers = false;  // As a socket does on its threads.
+  std::uint64_t batch_decryption_count = 0;
   std::size_t header_bytes = kIpv4UdpHeaderBytes;
   std::map<std::pair<NodeId, NodeId>, std::shared_ptr<Channel>> channels;
   std::function<bool(const CapturedDatagram&)> filter_datagram;                  // Returns false to drop it.
@@ -134,12 +136,15 @@ class TestNetwork {
     Node(TestNetwork& network, NodeId id);
     void send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) override;
 
+    bool has_send_threads() const override { return network.uses_batch_ciphers; }
+    void set_decryptor(const SharedDecryptor& offered) override { decryptor = offered; }
     Duration get_receive_delay() const override { return loop.get_time() - arrival_time; }
     std::size_t get_header_bytes(NodeId) override { return network.header_bytes; }
 
     TestNetwork& network;
     NodeId id;
     MonotonicTime arrival_time;
+    SharedDecryptor decryptor;
     SimulatedEventLoop loop;
     SimulatedEventLoop engine_loop;
     SingleLoopThreads link_threads;

@@ -24,7 +24,7 @@ constexpr Duration kMaximumCoalescingDelay = 200ms;
 constexpr std::uint64_t kMaximumCoalescingBytes = 64 * kMebibyte;
 // With fewer files, FileSystem::sync_paths() would sync one after another.
 constexpr std::size_t kMinimumGroupPayloads = 33;
-constexpr std::size_t kMaximumRunningBatches = 4;
+constexpr std::size_t kMaximumRunningBatches = 6;  // Without AVX-512, each verifies about 6 Gbit/s.
 constexpr std::size_t kMaximumRunningSyncs =
     24;  // Fewer than the lane's threads, so that commits do not wait.
 // Each keeps two files open, even after FileCache has evicted them. At this count, no batch starts.

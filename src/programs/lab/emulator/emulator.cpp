@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "base/platform/send_thread.h"
+#include "base/platform/send_threads.h"
 #include "programs/lab/emulator/delay_line.h"
 #include "programs/lab/emulator/packet_capture.h"
 
@@ -96,8 +96,8 @@ class Emulator::Worker {
 
   const EmulatorStatistics& join_thread() {
     thread_.join();
-    statistics_.delivered_count -= send_thread_.get_failed_datagram_count();
-    statistics_.overrun_count += send_thread_.get_failed_datagram_count();
+    statistics_.delivered_count -= send_threads_.get_failed_datagram_count();
+    statistics_.overrun_count += send_threads_.get_failed_datagram_count();
     return statistics_;
   }
 
@@ -189,7 +189,7 @@ class Emulator::Worker {
         release_schedule_.emplace(line.get_next_release_time() + kBatchingDelay, route);
       }
     }
-    send_thread_.flush_batches();
+    send_threads_.flush_batches();
     return release_schedule_.empty() ? kUnlimitedDuration : release_schedule_.begin()->first;
   }
 
@@ -207,8 +207,9 @@ class Emulator::Worker {
     if (destination.size == 0) return;
     const Duration now = network_.get_time();
     const std::size_t datagram_size = batch.front().bytes.size();
-    if (send_thread_.should_queue_batch(std::chrono::steady_clock::now(), bytes.size())) {
-      send_thread_.queue_batch({sender.get_port().get_descriptor(), destination, bytes, datagram_size});
+    send_threads_.record_batch(std::chrono::steady_clock::now(), bytes.size());
+    if (send_threads_.should_queue_batch()) {
+      send_threads_.queue_batch({sender.get_port().get_descriptor(), destination, bytes, datagram_size});
     } else if (!sender.get_port().send_batch(destination, bytes.get_view(), datagram_size)) {
       statistics_.overrun_count += batch.size();
       return;
@@ -228,7 +229,7 @@ class Emulator::Worker {
   Network& network_;
   FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC), "create an epoll instance"};
   std::array<std::uint8_t, 64 * kKibibyte> receive_buffer_;
-  SendThread send_thread_;
+  SendThreads send_threads_;
   std::map<Route, DelayLine> lines_;                 // None is empty.
   std::multimap<Duration, Route> release_schedule_;  // One entry for each line.
   EmulatorStatistics statistics_;

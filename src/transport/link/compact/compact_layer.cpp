@@ -107,7 +107,7 @@ std::uint64_t compute_compact_fragment_bytes(MonotonicTime now, const PathEstima
       (1.0 + compute_capacity_bytes(path.send_rate, path.round_trip_time + path.report_interval));
   if (can_peer_report_losses(path))
     size = std::min<double>(size, path.maximum_segment_bytes * std::pow(path.loss_fraction, 2 - round_limit));
-  return std::clamp<std::uint64_t>(size, kMinimumSegmentBytes, kMebibyte);
+  return std::clamp<std::uint64_t>(size, compute_minimum_fragment_bytes(path.send_rate), kMebibyte);
 }
 
 }  // namespace obt

@@ -61,8 +61,8 @@ void SymbolAssembler::add_symbol(MonotonicTime now, std::uint64_t index, Segment
 }
 
 void SymbolAssembler::store_symbol(std::uint64_t index, Symbol symbol, ByteView payload) {
-  for (; first_page_index_ * kPageSymbolCount > index; --first_page_index_) pages_.emplace_front();
-  while (get_end_index() <= index) pages_.emplace_back();
+  for (; first_page_index_ * kPageSymbolCount > index; --first_page_index_) pages_.push_front({});
+  while (get_end_index() <= index) pages_.push_back({});
   Page& page = get_page(index);
   const std::size_t slot_index = index % kPageSymbolCount;
   if (page.payloads.empty()) page.payloads = find_bundle_slots(index - slot_index, payload.size());
@@ -263,6 +263,7 @@ void SymbolAssembler::release_idle_page() {
     return;
   page.symbols = {};
   release_payloads(page);
+  pages_.set_capacity(1);
 }
 
 }  // namespace obt

@@ -8,6 +8,7 @@
 
 #include "transport/link/compact/segment_format.h"
 #include "transport/link/convergence_layer.h"
+#include "transport/link/packet_queue.h"
 
 namespace obt {
 
@@ -79,7 +80,7 @@ class SymbolAssembler {
 
   ConvergenceHost& host_;
   bool retains_symbols_;
-  std::deque<Page> pages_;
+  PacketQueue<Page> pages_;
   std::uint64_t first_page_index_ = 0;  // 0 until the first symbol index is known.
   std::uint64_t floor_ = 0;
   std::uint64_t next_index_ = 0;  // After the highest received.

@@ -9,6 +9,7 @@ class SocketDecorator : public DatagramSocket {
  public:
   explicit SocketDecorator(DatagramSocket& socket) : socket_(socket) {}
 
+  void set_decryptor(const SharedDecryptor& decryptor) final { socket_.set_decryptor(decryptor); }
   Duration get_receive_delay() const final { return socket_.get_receive_delay(); }
   std::size_t get_buffer_bytes() const final { return socket_.get_buffer_bytes(); }
   std::size_t get_header_bytes(NodeId peer) final { return socket_.get_header_bytes(peer); }

@@ -9,7 +9,7 @@
 
 namespace obt {
 
-// An object and its copies belong to one thread at a time.
+// Several threads may use one object at once.
 class Aes256Gcm {
  public:
   static constexpr std::size_t kTagBytes = 12;
@@ -22,7 +22,7 @@ class Aes256Gcm {
   // `message` is the plaintext followed by space for the tag.
   void encrypt_in_place(std::uint64_t nonce, ByteView associated_data, MutableByteView message) const;
   // `message` is the ciphertext followed by the tag. Returns the part of `output` that holds the plaintext,
-  // or nullopt if the tag does not match.
+  // or nullopt if the tag does not match. It writes `output` in both cases, which may be `message`.
   std::optional<ByteView> decrypt_message(std::uint64_t nonce, ByteView associated_data, ByteView message,
                                           MutableByteView output) const;
 

@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kAssumedRoundTripTime = 100ms;
 constexpr Duration kStartupDuration = 30ms;
-constexpr Duration kStartupFragmentDuration = 80us;
 constexpr Duration kMaximumFramesDelay = 8ms;
 constexpr BitRate kScarceFeedbackRate{50'000};
 constexpr Duration kGroundIdleTimeout = 1s;
@@ -126,10 +125,8 @@ void Connection::update_path_estimate() {
                                          ? compute_compact_fragment_bytes(now, path_, options_.is_downlink)
                                          : compute_ltp_fragment_bytes(path_.send_rate);
   // A small bundle often arrives without loss, so the peer has data one repair round sooner.
-  if (now < startup_end_time_) {
-    status_.preferred_fragment_bytes = std::clamp<std::uint64_t>(
-        compute_capacity_bytes(path_.send_rate, kStartupFragmentDuration), kMinimumSegmentBytes, kMebibyte);
-  }
+  if (now < startup_end_time_)
+    status_.preferred_fragment_bytes = compute_minimum_fragment_bytes(path_.send_rate);
   schedule_.set_path(now, path_, std::max(expectation_.receive_rate, status_.receive_rate));
 }
 

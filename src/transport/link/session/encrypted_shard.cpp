@@ -40,9 +40,7 @@ void EncryptedShard::handle_datagrams(SourceAddress source, ByteView batch, std:
   const MonotonicTime now = environment_.loop.get_time();
   PeerLink* previous_link = nullptr;
   visit_datagrams(batch, datagram_size, [&](ByteView datagram) {
-    // The receive thread may have left the batch in another core's cache.
-    const ByteView rest(datagram.end(), batch.end());
-    prefetch_bytes(rest.first(std::min(rest.size(), datagram_size)));
+    prefetch_next_datagram(batch, datagram);
     PeerLink* link = handle_datagram(now, source, datagram);
     if (link == nullptr || link == previous_link) return;
     if (previous_link != nullptr) previous_link->handle_batch_end();

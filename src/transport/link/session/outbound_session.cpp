@@ -11,9 +11,17 @@ std::size_t OutboundSession::send_packet(PacketKind kind, std::size_t content_si
   const ShortHeader header{kind, get_sender_hint(id_.sender),
                            static_cast<std::uint32_t>(next_packet_number_)};
   write_short_header(header, datagram);
-  cipher_.encrypt_in_place(next_packet_number_++, build_associated_data(header, peer_token_),
-                           datagram.subspan(kShortHeaderBytes));
-  batch_.commit_datagram(peer_, datagram.size());
+  const std::uint64_t packet_number = next_packet_number_++;
+  if (kind == PacketKind::kSegment && batch_.prefers_plaintext()) {
+    const std::uint64_t epoch = packet_number / kPacketsPerKey;
+    if (std::exchange(encryptor_epoch_, epoch) != epoch || !encryptor_)
+      encryptor_ = std::make_shared<BatchCipher>(cipher_, packet_number, peer_token_);
+    batch_.commit_datagram(peer_, datagram.size(), encryptor_);
+  } else {
+    cipher_.encrypt_in_place(packet_number, build_associated_data(header, peer_token_),
+                             datagram.subspan(kShortHeaderBytes));
+    batch_.commit_datagram(peer_, datagram.size());
+  }
   return datagram.size();
 }
 

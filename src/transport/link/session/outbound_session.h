@@ -1,8 +1,8 @@
 // Numbers, encrypts and batches the packets that this node sends to one peer.
 #pragma once
 
+#include "transport/link/session/batch_cipher.h"
 #include "transport/link/session/datagram_batch.h"
-#include "transport/link/session/session_cipher.h"
 
 namespace obt {
 
@@ -13,7 +13,10 @@ class OutboundSession {
 
   const SessionCipher& get_cipher() const { return cipher_; }
   std::uint64_t get_next_packet_number() const { return next_packet_number_; }
-  void bind_to_peer(const SessionToken& peer_token) { peer_token_ = peer_token; }
+  void bind_to_peer(const SessionToken& peer_token) {
+    peer_token_ = peer_token;
+    encryptor_.reset();
+  }
 
   // Write a packet's content here, then call send_packet() with its size.
   MutableByteView get_content_buffer() const;
@@ -28,6 +31,8 @@ class OutboundSession {
   DatagramBatch& batch_;
   SessionToken peer_token_{};
   std::uint64_t next_packet_number_ = 0;
+  SharedEncryptor encryptor_;  // For the send threads. Null until they need it.
+  std::uint64_t encryptor_epoch_ = 0;
 };
 
 }  // namespace obt

@@ -14,6 +14,7 @@ constexpr Duration kMinimumBlindRoundTrip = 120ms;
 constexpr Duration kMaximumBlindRoundTrip = 800ms;
 constexpr Duration kMaximumBeaconInterval = 100ms;    // Unless the link is too slow for that.
 constexpr Duration kCrosslinkBeaconInterval = 100ms;  // Its window can be as long as the plan.
+constexpr std::uint64_t kPacketsPerDecryptorOffer = 1024;
 constexpr int kMaximumBeaconPercent = 50;
 constexpr Duration kUnheardTimeout = 2s;
 constexpr BitRate kProbeRate{8'000};  // Of the beacons in a direction that is planned at rate 0.
@@ -324,14 +325,50 @@ bool PeerLink::handle_packet(MonotonicTime now, const ShortHeader& header, ByteV
     inbound_->is_bound = true;
     if (!is_open()) open_contact(now, now - inbound_->start_time + kMaximumBlindRoundTrip);
   }
+  if (header.kind == PacketKind::kSegment && !is_crosslink_ &&
+      ++inbound_->decrypted_count % kPacketsPerDecryptorOffer == 0)
+    offer_decryptor(packet_number);
+  handle_content(now, packet_number, header.kind, *content);
+  return true;
+}
+
+void PeerLink::handle_content(MonotonicTime now, std::uint64_t packet_number, PacketKind kind,
+                              ByteView content) {
   try {
-    if (!connection_->handle_packet(now, packet_number, header.kind, *content))
-      ++context_.rejected_packets.replayed;
+    if (!connection_->handle_packet(now, packet_number, kind, content)) ++context_.rejected_packets.replayed;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kMalformedData) throw;
     ++context_.rejected_packets.malformed;
   }
-  return true;
+}
+
+// A socket has one decryptor, so it mostly serves the link that would otherwise decrypt the most packets.
+void PeerLink::offer_decryptor(std::uint64_t packet_number) {
+  const BatchCipher cipher(inbound_->cipher, packet_number, outbound_->get_cipher().get_token());
+  context_.environment.socket.set_decryptor(std::make_shared<BatchDecryptor>(
+      BatchDecryptor{std::bind_front(&BatchCipher::decrypt_batch, cipher),
+                     [this, cipher, lifetime = std::weak_ptr(inbound_->lifetime)](ByteView batch,
+                                                                                  std::size_t datagram_size) {
+                       if (!lifetime.expired()) handle_plaintext(cipher, batch, datagram_size);
+                     }}));
+}
+
+void PeerLink::handle_plaintext(const BatchCipher& cipher, ByteView batch, std::size_t datagram_size) {
+  if (context_.client.is_overloaded()) return;  // The peer repeats them.
+  const MonotonicTime now = loop_.get_time();
+  visit_datagrams(batch, datagram_size, [&](ByteView datagram) {
+    prefetch_next_datagram(batch, datagram);
+    const std::uint64_t packet_number =
+        expand_truncated_number(parse_short_header(datagram)->truncated_packet_number, kPacketNumberBits,
+                                connection_->get_expected_packet_number());
+    if (cipher.has_packet(packet_number)) {
+      handle_content(now, packet_number, PacketKind::kSegment,
+                     datagram.subspan(kShortHeaderBytes, datagram.size() - kPacketOverheadBytes));
+    } else {
+      ++context_.rejected_packets.replayed;
+    }
+  });
+  handle_batch_end();
 }
 
 // With many slow contacts a batch is one datagram, and a poll costs more than decrypting it.

@@ -99,8 +99,11 @@ class PeerLink {
     SessionId id;
     SessionCipher cipher;
     MonotonicTime start_time;
-    bool is_bound = false;  // The peer has paired it with the current outbound session.
-    Bytes beacon_payload;   // The last one delivered.
+    bool is_bound = false;              // The peer has paired it with the current outbound session.
+    Bytes beacon_payload;               // The last one delivered.
+    std::uint64_t decrypted_count = 0;  // Of data packets, on the link thread.
+    // Expires with the session, whose packets the receive threads may still be decrypting.
+    std::shared_ptr<bool> lifetime = std::make_shared<bool>();
   };
 
   bool is_open() const { return status_.state == ContactState::kOpen; }
@@ -120,6 +123,9 @@ class PeerLink {
   bool is_session_obsolete(const BeaconHeader& header) const;
   bool accept_session(const BeaconHeader& header, const SessionCipher& cipher, const Beacon& beacon);
   void retire_inbound_session();
+  void handle_content(MonotonicTime now, std::uint64_t packet_number, PacketKind kind, ByteView content);
+  void offer_decryptor(std::uint64_t packet_number);
+  void handle_plaintext(const BatchCipher& cipher, ByteView batch, std::size_t datagram_size);
 
   BitRate get_send_rate() const { return connection_ ? status_.send_rate : build_expectation().send_rate; }
   void create_connection();

@@ -16,6 +16,8 @@ class SessionCipher {
 
   const SessionToken& get_token() const { return token_; }
   const PairKey& get_pair_key() const { return pair_key_; }
+  NodeId get_sender() const { return session_.sender; }
+  const Aes256Gcm& select_key(std::uint64_t packet_number) const;
   // Both are as in Aes256Gcm. The nonce is the index of packet_number in its epoch.
   void encrypt_in_place(std::uint64_t packet_number, ByteView associated_data,
                         MutableByteView message) const {
@@ -32,8 +34,6 @@ class SessionCipher {
     std::uint64_t epoch;
     Aes256Gcm cipher;
   };
-
-  const Aes256Gcm& select_key(std::uint64_t packet_number) const;
 
   PairKey pair_key_;
   SessionId session_;

@@ -20,6 +20,12 @@ class TransmitGate final : public DatagramSocket {
   void send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) override {
     if (may_transmit(peer)) devices_.socket.send_datagrams(peer, batch, datagram_size);
   }
+  bool has_send_threads() const override { return devices_.socket.has_send_threads(); }
+  void send_plaintext(NodeId peer, const Buffer& batch, std::size_t datagram_size,
+                      const SharedEncryptor& encryptor) override {
+    if (may_transmit(peer)) devices_.socket.send_plaintext(peer, batch, datagram_size, encryptor);
+  }
+  void set_decryptor(const SharedDecryptor& decryptor) override { devices_.socket.set_decryptor(decryptor); }
   Duration get_receive_delay() const override { return devices_.socket.get_receive_delay(); }
   std::size_t get_buffer_bytes() const override { return devices_.socket.get_buffer_bytes(); }
   std::size_t get_header_bytes(NodeId peer) override { return devices_.socket.get_header_bytes(peer); }
