@@ -7,6 +7,7 @@ With --ring-mbps, it compares the scheduled plan without and with crosslinks ins
 import argparse
 import dataclasses
 import json
+import math
 import random
 import statistics
 import subprocess
@@ -33,6 +34,7 @@ DRIFT_PROBABILITY = 0.3
 DELAY_MS = 5
 RING_DELAY_MS = 24  # Once around an orbit, scaled as DELAY_MS is.
 RING_LOSS_PERCENT = 0.1
+RESTORE_INTERVAL_S = 4 * 3600
 GATEWAY_COUNT = 3
 SHARD_BYTES = 32 << 20
 PULL_LEAD_TIME_S = 6 * 3600  # Every shard is put and requested this long before the first pass.
@@ -146,11 +148,30 @@ def write_rings(scale: Scale, directory: Path, geometry: Geometry, mbps: float) 
     write_lines(directory / "crosslinks.csv", [f"{header},loss_percent,delay_ms", *actual_rows])
 
 
+def add_restores(scale: Scale, directory: Path, nodes: list[str]) -> None:
+    """Each of `nodes` pulls one checkpoint, one after another."""
+    size_bytes = round(PUSH_BYTES * scale.bandwidth / scale.time)
+    with (directory / "transfers.csv").open("a") as transfers:
+        for index, node in enumerate(nodes):
+            transfers.write(f"{index * RESTORE_INTERVAL_S / scale.time},{node},pull,restore,{size_bytes},,\n")
+
+
+def summarize_restores(scale: Scale, output_directory: Path, push_count: int) -> None:
+    rows = json.loads((output_directory / "report.json").read_text())["rows"][push_count:]
+    hours = [
+        f"{(row['visible_s'] * scale.time - index * RESTORE_INTERVAL_S) / 3600:.2f}"
+        if row["state"] == "visible"
+        else "unfinished"
+        for index, row in enumerate(rows)
+    ]
+    print(f"restore_hours={','.join(hours)}")
+
+
 def summarize_run(scale: Scale, output_directory: Path, pushes: list[tuple[float, str]]) -> float:
     """Prints true-scale minutes and returns the mean wait. An unfinished push counts until the run ends."""
     report = json.loads((output_directory / "report.json").read_text())
     histories: dict[str, list[tuple[float, float]]] = {}
-    for (time, node), row in zip(pushes, report["rows"], strict=True):
+    for (time, node), row in zip(pushes, report["rows"][: len(pushes)], strict=True):
         visible_time = row["visible_s"] * scale.time if row["state"] == "visible" else scale.run_period_s
         histories.setdefault(node, []).append((time, visible_time))
     waits = [(visible - time) / 60 for history in histories.values() for time, visible in history]
@@ -196,6 +217,7 @@ def main() -> None:
     parser.add_argument("--bandwidth-scale", type=float, default=0.05)
     parser.add_argument("--push-hours", type=float, default=12)
     parser.add_argument("--schedule-options", default="", help="For `obt plan schedule`")
+    parser.add_argument("--restores", action="store_true", help="With rings, also pull a checkpoint every 4 h")
     parser.add_argument("--write-only", action="store_true", help="Write the scenarios, and run none")
     arguments = parser.parse_args()
     scale = Scale(arguments.time_scale, arguments.bandwidth_scale, arguments.push_hours * 3600)
@@ -224,6 +246,9 @@ def main() -> None:
         write_scenario(scale, root / name, plan, pushes, seed, corpus)
         if name == "rings":
             write_rings(scale, root / name, GEOMETRIES[arguments.geometry], arguments.ring_mbps)
+        if name == "rings" and arguments.restores:
+            restore_count = math.ceil(scale.push_period_s / RESTORE_INTERVAL_S)
+            add_restores(scale, root / name, generator.sample(sorted({node for _, node in pushes}), restore_count))
     if arguments.write_only:
         return
     processes = []
@@ -242,6 +267,8 @@ def main() -> None:
         summarize_pulls(scale, root / "scheduled_run", len(pushes), len({node for _, node in pushes}))
         raise SystemExit(any(exit_statuses))
     baseline_wait, wait = (summarize_run(scale, root / f"{name}_run", pushes) for name in plans)
+    if arguments.restores:
+        summarize_restores(scale, root / "rings_run", len(pushes))
     print(f"seed={seed} ratio={wait / baseline_wait:.3f}")
     raise SystemExit(any(exit_statuses))
 
