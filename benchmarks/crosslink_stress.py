@@ -72,12 +72,11 @@ def write_crosslinks(directory: Path, generator: random.Random, nodes: list[str]
     return f"{topology} of {len(nodes)}, {mbps} Mbit/s, {loss_percent}% loss, {deviation}"
 
 
-def write_scenarios(root: Path, seed: int) -> str:
-    """Writes root/with and root/without, and returns a description."""
+def write_scenario(directory: Path, seed: int) -> str:
+    """Returns a description."""
     generator = random.Random(seed)
     nodes = [f"sat-{index + 1:02}" for index in range(generator.choice([6, 8, 12, 16]))]
     stations = [f"gs-{index + 1}" for index in range(generator.randint(2, 4))]
-    directory = root / "without"
     directory.mkdir(parents=True)
     settings = [f'name = "stress-{seed}"', f"seed = {seed}", f"duration_s = {PUSH_PERIOD_S}"]
     settings += [f"drain_s = {RUN_PERIOD_S - PUSH_PERIOD_S}", format_node("archive-1", "archive")]
@@ -103,30 +102,23 @@ def write_scenarios(root: Path, seed: int) -> str:
         for node in generator.sample(nodes, generator.choice([0, 1, 2]))
     ]
     write_lines(directory / "events.csv", ["time,action,target,duration_s,argument", *events])
-    shutil.copytree(directory, root / "with")
-    return f"{write_crosslinks(root / 'with', generator, nodes)}, {len(sizes)} files, {len(events)} faults"
+    return f"{write_crosslinks(directory, generator, nodes)}, {len(sizes)} files, {len(events)} faults"
 
 
 def run_case(root: Path, seed: int, command: str) -> float:
     """Prints one line, and returns the part of the ideal gain."""
-    description = write_scenarios(root, seed)
-    reports = []
-    for name in ("without", "with"):
-        output = root / f"{name}_run"
-        subprocess.run(
-            [OBT, "lab", command, root / name, "--output", output], check=False, capture_output=True
-        )
-        reports.append(json.loads((output / "report.json").read_text()))
-        shutil.rmtree(output)
-    waits, ideal_waits = (
-        [report[key] for report in reports]
-        for key in ("mean_push_latency_s", "mean_ideal_push_latency_with_outages_s")
-    )
-    fraction: float = (ideal_waits[0] - waits[1]) / (ideal_waits[0] - ideal_waits[1])
+    description = write_scenario(root, seed)
+    output = root / "run"
+    subprocess.run([OBT, "lab", command, root, "--output", output], check=False, capture_output=True)
+    report = json.loads((output / "report.json").read_text())
+    shutil.rmtree(output)
+    wait, ideal_wait = report["mean_push_latency_s"], report["mean_ideal_push_latency_with_outages_s"]
+    former_wait = report["mean_ideal_push_latency_without_crosslinks_s"]
+    fraction: float = (former_wait - wait) / (former_wait - ideal_wait)
     print(
-        f"seed={seed} gain={fraction:.3f} wait={waits[0]:.1f}/{waits[1]:.2f} "
-        f"ideal={ideal_waits[0]:.1f}/{ideal_waits[1]:.2f} duplicates={reports[1]['duplicate_fraction']:.3f} "
-        f"violations={len(reports[1]['violations'])} ({description})",
+        f"seed={seed} gain={fraction:.3f} wait={wait:.2f} ideal={ideal_wait:.2f} without={former_wait:.1f} "
+        f"efficiency={report['downlink_efficiency']:.3f} duplicates={report['duplicate_fraction']:.3f} "
+        f"violations={len(report['violations'])} ({description})",
         flush=True,
     )
     return fraction

@@ -435,14 +435,14 @@ paths:
           description: >
             `passes`, each with `id`, `node`, `station`, `planned`, `actual`, `is_open`, `is_missed`, `cause`, `cause_text`,
             `lost_bytes`, `late_start_s` and `cutoff_s`; and after `downlink_` and `uplink_`: `bytes`, `efficiency`, `mbps`,
-            `loss`, `idle_s` and `lost_bytes`.
+            `loss`, `idle_s` and `lost_bytes`. `relayed` has the part of `bytes` that each other `source` sent or received.
           content: {application/json: {}}
         default: *error
   /v1/links:
     get:
       summary: State, rates, loss and byte totals of this node's links.
       responses:
-        "200": {description: "`links` and `counters`", content: {application/json: {}}}
+        "200": {description: "`links`, `counters`, and on an orbital node its open `crosslinks` and its `routes` over them", content: {application/json: {}}}
         default: *error
 components:
   securitySchemes:

@@ -176,9 +176,8 @@ HttpResponse list_passes(const ApiCall& call) {
 HttpResponse list_links(const ApiCall& call) {
   constexpr std::array kStateNames = {"closed", "blind", "open"};
   const NodeSnapshot snapshot = call.get_snapshot();
-  Json links = Json::array();
-  for (const LinkStatus& link : snapshot.links) {
-    links.push_back({{"peer", call.get_name_lookup()(link.peer)},
+  const auto describe_link = [&](const LinkStatus& link) {
+    return Json({{"peer", call.get_name_lookup()(link.peer)},
                      {"state", kStateNames.at(static_cast<std::size_t>(link.state))},
                      {"pass_holder",
                       link.pass_holder == kNoNode ? Json() : Json(call.get_name_lookup()(link.pass_holder))},
@@ -189,8 +188,21 @@ HttpResponse list_links(const ApiCall& call) {
                      {"sent_bytes", link.sent_bytes},
                      {"sent_feedback_bytes", link.sent_feedback_bytes},
                      {"received_bytes", link.received_bytes}});
+  };
+  Json links = Json::array();
+  for (const LinkStatus& link : snapshot.links) links.push_back(describe_link(link));
+  Json crosslinks = Json::array();
+  for (const LinkStatus& link : snapshot.relay.crosslinks) crosslinks.push_back(describe_link(link));
+  Json routes = Json::array();
+  for (const RouteStatus& route : snapshot.relay.routes) {
+    Json hops = Json::array();
+    for (const NodeId hop : route.hops) hops.push_back(call.get_name_lookup()(hop));
+    routes.push_back({{"station", call.get_name_lookup()(route.station)},
+                      {"hops", hops},
+                      {"downlink_mbps", route.downlink_share.to_mbps()},
+                      {"uplink_mbps", route.uplink_share.to_mbps()}});
   }
-  return make_json_response({{"links", links}, {"counters", snapshot.counters}});
+  return make_json_response({{"links", links}, {"crosslinks", crosslinks}, {"routes", routes}, {"counters", snapshot.counters}});
 }
 
 }  // namespace obt

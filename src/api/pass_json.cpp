@@ -74,6 +74,12 @@ Json describe_pass(const PassRecord& pass, const NodeNameLookup& get_node_name) 
       {"late_start_s", is_comparable ? Json(round_seconds(pass.start - pass.planned->start)) : Json()},
       {"cutoff_s",
        is_comparable && !pass.is_open ? Json(round_seconds(pass.planned->end - pass.end)) : Json()}};
+  Json& relayed = document["relayed"] = Json::array();
+  for (const auto& [source, bytes] : pass.relayed_bytes) {
+    relayed.push_back({{"source", source == kNoNode ? Json() : Json(get_node_name(source))},
+                       {"downlink_bytes", bytes.downlink},
+                       {"uplink_bytes", bytes.uplink}});
+  }
   const Duration duration = pass.end - pass.start;
   for (const DirectionMembers& direction : kPassDirections) {
     const PassDirection& figures = pass.*direction.figures;

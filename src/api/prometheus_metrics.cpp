@@ -125,6 +125,26 @@ void add_link_metrics(MetricSet& metrics, const LinkStatus& link, const promethe
   metrics.add_counter("link_received_bytes", "IP packet bytes received.", link.received_bytes, labels);
 }
 
+void add_relay_metrics(MetricSet& metrics, const RelayStatus& relay, const NodeNameLookup& get_node_name) {
+  for (const LinkStatus& link : relay.crosslinks) add_link_metrics(metrics, link, {{"peer", get_node_name(link.peer)}});
+  for (const RouteStatus& route : relay.routes) {
+    for (const auto& [direction, share] : {std::pair("downlink", route.downlink_share), std::pair("uplink", route.uplink_share)}) {
+      metrics.add_gauge("route_share_bytes_per_second", "The rate that a route over crosslinks gives this node.",
+                        share.bits_per_second / 8.0,
+                        {{"station", get_node_name(route.station)},
+                         {"first_hop", get_node_name(route.hops.front())},
+                         {"pass_holder", get_node_name(route.hops.back())},
+                         {"direction", direction}});
+    }
+  }
+  for (const auto& [source, bytes] : relay.relayed_totals) {
+    for (const auto& [direction, size_bytes] : {std::pair("downlink", bytes.downlink), std::pair("uplink", bytes.uplink)}) {
+      metrics.add_counter("relayed_bytes", "What this node's passes carried for a source other than their holder.",
+                          size_bytes, {{"source", get_node_name(source)}, {"direction", direction}});
+    }
+  }
+}
+
 void add_rejection_metrics(MetricSet& metrics, const RejectedPacketCounts& counts) {
   for (const auto& [cause, count] : {std::pair{"malformed", counts.malformed},
                                      {"unauthenticated", counts.unauthenticated},
@@ -158,6 +178,7 @@ std::string format_prometheus_metrics(const Overview& overview, std::span<const 
                     {{"version", std::to_string(snapshot.plan->get_version())}});
   for (const LinkStatus& link : snapshot.links)
     add_link_metrics(metrics, link, {{"peer", get_node_name(link.peer)}});
+  add_relay_metrics(metrics, snapshot.relay, get_node_name);
   add_rejection_metrics(metrics, snapshot.rejected_packets);
   for (const auto& [name, value] : snapshot.counters) metrics.add_counter(name, "A protocol counter.", value);
   return metrics.format_text();

@@ -82,6 +82,8 @@ function renderPassDetails(pass, formatTime) {
     "Late start": pass.late_start_s != null && formatSpan(pass.late_start_s),
     Cutoff: pass.cutoff_s != null && formatSpan(pass.cutoff_s),
     Carried: pass.actual && describeFigure("bytes", formatBytes),
+    "Of that, relayed for": pass.relayed?.length > 0 && pass.relayed.map((relayed) =>
+      createElement("div", {}, `${relayed.source ?? "other nodes"}: ${formatDirections(relayed, "bytes", formatBytes)}`)),
     "Lost capacity": pass.id && describeFigure("lost_bytes", formatBytes),
     Efficiency: describeFigure("efficiency", formatLoss),
     "Mbit/s": describeFigure("mbps", formatRate),

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "format/plan/pass.h"
-#include "transport/link/link_layer.h"
+#include "transport/link/relay_report.h"
 
 namespace obt {
 
@@ -96,13 +96,15 @@ struct PassRecord {
   PassDirection uplink;
   Duration sample_interval{};
   Bytes encoded_samples;  // A vector of PassSample in the positional encoding, which takes little memory.
+  // The part of the payload that was other nodes', by source. kNoNode stands for those beyond a limit.
+  std::map<NodeId, RelayedBytes> relayed_bytes;
 
   PassId get_id() const { return {start, node, station}; }
   WallTime get_last_time() const { return planned && is_missed ? planned->end : end; }
   std::uint64_t get_lost_bytes() const { return downlink.get_lost_bytes() + uplink.get_lost_bytes(); }
   std::vector<PassSample> decode_samples() const;  // Throws kMalformedData.
   OBT_FIELDS(node, station, start, end, is_open, downlink_bytes, uplink_bytes, planned, is_missed, failure,
-             is_one_way, downlink, uplink, sample_interval, encoded_samples)
+             is_one_way, downlink, uplink, sample_interval, encoded_samples, relayed_bytes)
 };
 
 // The members that belong to one direction.

@@ -16,6 +16,7 @@ constexpr std::size_t kMaximumPassSampleCount = 48;
 constexpr Duration kSilenceTimeout = 1s;  // Without an open contact. The last fragments are stored by then.
 constexpr Duration kStartupDuration = 1500ms;  // A backlog within this time was waiting before the contact.
 constexpr Duration kSaturatingBacklogTime = 1s;
+constexpr std::size_t kMaximumListedSourceCount = 32;
 constexpr std::size_t kDownlinkIndex = 0;
 
 // Halves the resolution until `time` fits.
@@ -94,8 +95,10 @@ void PassRecorder::begin_pass(NodeId peer) {
       resume_pass(measurement, *earlier);
   }
   const LinkStatus link = agent_.link->get_status(peer);
-  for (std::size_t index = 0; index < kPassDirections.size(); ++index)
+  for (std::size_t index = 0; index < kPassDirections.size(); ++index) {
     measurement.directions[index].totals = read_totals(measurement, link, index);
+    measurement.directions[index].deducted_bytes = get_foreign_bytes(link, index);
+  }
   measurement_timer_.arm_after(kMeasurementInterval);
 }
 
@@ -143,13 +146,32 @@ DirectionSample PassRecorder::read_totals(const Measurement& measurement, const 
           .packets = link.outbound_packets};
 }
 
+// The total of the contact's bundles that used the passes of other nodes.
+std::uint64_t PassRecorder::get_foreign_bytes(const LinkStatus& link, std::size_t index) const {
+  return (index == kDownlinkIndex) == is_in_orbit_ ? link.relayed_sent_bytes : link.relayed_received_bytes;
+}
+
+// Returns the sum over all sources.
+RelayedBytes PassRecorder::record_relayed_traffic(PassRecord& pass, const LinkStatus& link) {
+  RelayedBytes total;
+  for (auto [source, bytes] : agent_.relays.take_traffic(link.peer)) {
+    if (is_in_orbit_) bytes.downlink = std::llround(bytes.downlink * (1 - link.loss_fraction));
+    const bool is_listed = pass.relayed_bytes.contains(source) || pass.relayed_bytes.size() < kMaximumListedSourceCount;
+    pass.relayed_bytes[is_listed ? source : kNoNode] += bytes;
+    total += bytes;
+  }
+  return total;
+}
+
 void PassRecorder::measure_passes() {
   for (auto item = measurements_.begin(); item != measurements_.end();) {
     const NodeId peer = item->first;
     Measurement& measurement = (item++)->second;
-    const LinkStatus link = agent_.link->get_status(peer);
+    LinkStatus link = agent_.link->get_status(peer);
+    const bool is_relayed = link.pass_holder != kNoNode;  // Another node's pass has replaced this one.
+    if (is_relayed) link.last_heard_time.reset();
     measure_pass(measurement, link);
-    if (!agent_.peers.is_open(peer) && link.last_heard_time < context_.get_time() - kSilenceTimeout) {
+    if (is_relayed || (!agent_.peers.is_open(peer) && link.last_heard_time < context_.get_time() - kSilenceTimeout)) {
       end_pass(peer);
     } else if (has_next_pass_begun(measurement)) {
       end_pass(peer);
@@ -176,12 +198,17 @@ void PassRecorder::measure_pass(Measurement& measurement, const LinkStatus& link
   const PassLoad load = was_heard && agent_.peers.is_open(link.peer)
                             ? get_load_(link.peer)
                             : PassLoad{{{pass.downlink.is_saturated}, {pass.uplink.is_saturated}}};
+  const RelayedBytes relayed = record_relayed_traffic(pass, link);
   for (std::size_t index = 0; index < kPassDirections.size(); ++index) {
     const DirectionMembers& direction = kPassDirections[index];
     const DirectionSample totals = read_totals(measurement, link, index);
     const DirectionSample previous = std::exchange(measurement.directions[index].totals, totals);
+    std::uint64_t& deducted_bytes = measurement.directions[index].deducted_bytes;
+    const std::uint64_t contact_bytes = totals.payload_bytes - previous.payload_bytes;
+    const std::uint64_t foreign_bytes = std::min(contact_bytes, subtract_saturating(get_foreign_bytes(link, index), deducted_bytes));
+    deducted_bytes += foreign_bytes;
     const DirectionSample sample{
-        totals.payload_bytes - previous.payload_bytes,
+        contact_bytes - foreign_bytes + (index == kDownlinkIndex ? relayed.downlink : relayed.uplink),
         measurement.planned ? count_planned_bytes(*measurement.planned, direction.rate, start, end) : 0,
         {totals.packets.sent - previous.packets.sent, totals.packets.received - previous.packets.received}};
     ensure_sample(pass, measurement.samples, start + (end - start) / 2).*direction.sample += sample;

@@ -24,6 +24,7 @@ class PassRecorder {
     DirectionSample totals;  // The counters at the previous measurement.
     // Since the peer was last heard. It is an interruption or a cutoff, depending on what follows.
     std::int64_t silent_shortfall_bytes = 0;
+    std::uint64_t deducted_bytes = 0;  // Of the contact's total that used the passes of other nodes.
   };
   struct Measurement {
     PassRecord pass;
@@ -45,6 +46,8 @@ class PassRecorder {
   void resume_pass(Measurement& measurement, const PassRecord& earlier_part);
   void update_planned_pass(Measurement& measurement) const;
   DirectionSample read_totals(const Measurement& measurement, const LinkStatus& link, std::size_t index);
+  std::uint64_t get_foreign_bytes(const LinkStatus& link, std::size_t index) const;
+  RelayedBytes record_relayed_traffic(PassRecord& pass, const LinkStatus& link);
   void measure_passes();
   void measure_pass(Measurement& measurement, const LinkStatus& link);
   void record_shortfall(Measurement& measurement, std::size_t index, const DirectionSample& sample,

@@ -7,6 +7,7 @@
 #include "custody/ledger/custody_policy.h"
 #include "custody/ledger/flow_table.h"
 #include "custody/ledger/storage_budget.h"
+#include "custody/messaging/relay_statistics.h"
 
 namespace obt {
 
@@ -29,6 +30,7 @@ class CustodyAgent final : private LinkClient {
   ClaimTracker claims{context, peers, ledger};
   ClaimAuditor auditor{context, peers, router, ledger, claims};
   FlowTable flows{context, *link, router, ledger};
+  RelayStatistics relays;
 
  private:
   void handle_contact_state(NodeId peer, ContactState state) override;
@@ -59,6 +61,7 @@ class CustodyAgent final : private LinkClient {
   void handle_pass_grants(const PassGrants& grants) override {
     context.link_obstacles.set_pass_grants(grants);
   }
+  void handle_relay_report(const RelayReport& report) override { relays.add_report(report); }
   bool has_transfers() const override { return !ledger.get_entries().empty(); }
 };
 

@@ -73,6 +73,14 @@ std::string format_pass_details(const Json& pass) {
                     {"Mbit/s", format_directions(pass, "mbps", format_mbps)},
                     {"packet loss", format_directions(pass, "loss", format_loss)},
                     {"idle", format_directions(pass, "idle_s", format_seconds)}});
+  if (const Json sources = pass.value("relayed", Json::array()); !sources.empty()) {
+    std::vector<TableRow> source_rows = {{"RELAYED FOR", "BYTES"}};
+    for (const Json& source : sources) {
+      source_rows.push_back({source["source"].is_null() ? "other nodes" : source["source"].get<std::string>(),
+                             format_directions(source, "bytes", format_pass_size)});
+    }
+    text += '\n' + format_table(source_rows);
+  }
   if (pass["samples"].empty()) return text;
   std::vector<TableRow> rows = {{"FROM", "MBIT/S", "PLANNED MBIT/S", "PACKET LOSS"}};
   for (const Json& sample : pass["samples"]) {

@@ -213,6 +213,7 @@ class NodeEngine final : public Engine {
             .out_of_service_nodes = list_out_of_service_nodes(),
             .station_outages = role_->list_station_outages(),
             .links = agent_.link->list_statuses(),
+            .relay = agent_.relays.get_status(),
             .rejected_packets = agent_.link->get_rejected_packet_counts(),
             .counters = {{"stored_bytes", counters.stored_bytes},
                          {"pushed_file_bytes", counters.pushed_file_bytes},

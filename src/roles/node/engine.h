@@ -11,6 +11,7 @@
 #include "format/plan/plan_file.h"
 #include "roles/orbital/push/push_writer.h"
 #include "transport/link/link_layer.h"
+#include "custody/messaging/relay_statistics.h"
 
 namespace obt {
 
@@ -52,6 +53,7 @@ struct NodeSnapshot {
   std::set<NodeId> out_of_service_nodes;
   StationOutages station_outages;  // No ETA counts on a pass that starts before its station's outage ends.
   std::vector<LinkStatus> links;
+  RelayStatus relay;
   RejectedPacketCounts rejected_packets;
   std::map<std::string, std::uint64_t> counters;  // Monotonic, by name, such as "repair_bytes".
   bool is_catching_up = false;  // The catalog may lack files that were published before this process started.

@@ -4,6 +4,23 @@
 #include "roles/orbital/orbital_role.h"
 
 namespace obt {
+namespace {
+
+// The end of "sending to STATION". It names the shortest route that has a share.
+std::string describe_routes(const CustodyAgent& agent, NodeId station) {
+  const NodeContext& context = agent.context;
+  const NodeId pass_holder = agent.link->get_status(station).pass_holder;
+  const std::vector<RouteStatus>& routes = agent.relays.get_status().routes;
+  const auto route = std::ranges::find_if(routes, [&](const RouteStatus& other) {
+    return other.station == station && other.downlink_share > BitRate{};
+  });
+  if (route == routes.end()) return pass_holder == kNoNode ? "" : " in the pass of " + context.get_name(pass_holder);
+  const std::string text = fmt::format("{} in the pass of {}", pass_holder == kNoNode ? ", also" : "", context.get_name(route->hops.back()));
+  if (route->hops.size() == 1) return text;
+  return fmt::format("{}, {} hops away through {}", text, route->hops.size(), context.get_name(route->hops.front()));
+}
+
+}  // namespace
 
 void OrbitalRole::describe_transfer(const CustodyEntry& entry, TransferStatus& status) const {
   const Booking booking = schedule_.get_booking(entry.id);
@@ -82,9 +99,7 @@ void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
   } else if (receiver != entry.peers.end()) {
     status.state = TransferState::kActive;
     status.reason = {ReasonCode::kSending, "sending to " + agent_.context.get_name(receiver->first)};
-    if (const NodeId pass_holder = agent_.link->get_status(receiver->first).pass_holder;
-        pass_holder != kNoNode)
-      status.reason.text += " in the pass of " + agent_.context.get_name(pass_holder);
+    status.reason.text += describe_routes(agent_, receiver->first);
   } else if (remaining_bytes == 0 && downlink_.select_manifest(entry, kNoNode) == nullptr) {
     describe_complete_payload(status,
                               Reason{ReasonCode::kInGroundCustody,
@@ -174,7 +189,12 @@ Reason OrbitalRole::explain_queueing(const TransferStatus& status) const {
     return {ReasonCode::kWaitingForFasterBackhaul,
             "waiting for a contact with a station that has a faster backhaul"};
   }
-  return {ReasonCode::kWaitingForCapacity, "waiting for downlink capacity"};
+  const bool has_grant = std::ranges::any_of(stations, [&](NodeId station) {
+    return agent_.context.link_obstacles.get_pass_grant(station).has_downlink;
+  });
+  return {ReasonCode::kWaitingForCapacity,
+          has_grant ? "waiting for downlink capacity"
+                    : "waiting for downlink capacity, which more urgent or older data of other nodes takes"};
 }
 
 std::uint64_t OrbitalRole::count_excess_push_bytes(NodeId station) const {

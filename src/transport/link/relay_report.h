@@ -17,11 +17,16 @@ struct RelayedBytes {
   std::uint64_t downlink = 0;
   std::uint64_t uplink = 0;
 
+  void operator+=(const RelayedBytes& other) {
+    downlink += other.downlink;
+    uplink += other.uplink;
+  }
   bool operator==(const RelayedBytes&) const = default;
   OBT_FIELDS(downlink, uplink)
 };
 
-// By the other end of one of this node's passes, and then by source.
+// By the other end of one of this node's passes, and then by source. A station counts bundles. A holder sees
+// only the packets that carry them, with their repairs.
 using RelayedTraffic = std::map<NodeId, std::map<NodeId, RelayedBytes>>;
 
 struct RelayReport {

@@ -59,7 +59,10 @@ TEST_P(SimulatedCrosslinkTest, PushesAndPullsCrossPlannedAndUnplannedRelays) {
                   .get_catalog()
                   .find_status(context.observation.transfers[0].reply->id)
                   ->reason.text,
-              "sending to gs-1 in the pass of sat");
+              "sending to gs-1 in the pass of sat, 3 hops away through sat-6");
+    const std::vector<RouteStatus> routes = nodes.at(source).get_engine().get_snapshot().relay.routes;
+    ASSERT_EQ(routes.size(), 1U);
+    EXPECT_THAT(routes[0].hops, testing::ElementsAre(source - 1, source - 2, kSatellite));
   };
   EXPECT_EQ(expect_all_visible().duplicate_fraction, 0);
 }
@@ -257,6 +260,32 @@ TEST_P(CompactCrosslinkTest, SourceUsesItsOwnAndAnotherAntennaOfOneStation) {
     add_transfer(source, 12s, 0s, direction);
     EXPECT_LT(get_visible_time(run_fleet(), 0), 8500ms) << to_string(direction);
   }
+}
+
+// The source has a pass of its own over the same station, and sends about half of its file in each.
+TEST_P(CompactCrosslinkTest, PassHistoryCountsEachByteInThePassThatCarriedIt) {
+  const NodeId source = add_chain(1).back();
+  add_pass(kStation, 1s, 8s);
+  add_pass(kStation, 1s, 8s);
+  scenario.plan[1].node = scenario.contacts[1].node = source;
+  const double size_bytes = add_transfer(source, 8s).size_bytes;
+  add_transfer(source, 1s, 11s);  // It keeps the run going.
+  int pass_count = 0;
+  options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
+    if (context.get_time() != 10s) return;
+    for (const NodeId node : {kSatellite, source, kStation, kArchive}) {
+      for (const PassRecord& pass : nodes.at(node).get_engine().get_pass_history().list_passes({})) {
+        ++pass_count;
+        EXPECT_NEAR(pass.downlink_bytes / size_bytes, 0.5, 0.08) << node << " " << pass.node;
+        ASSERT_EQ(pass.relayed_bytes.size(), pass.node == kSatellite ? 1U : 0U) << node;
+        if (pass.node == kSatellite) {
+          EXPECT_EQ(pass.relayed_bytes.at(source).downlink, pass.downlink_bytes);
+        }
+      }
+    }
+  };
+  run_fleet();
+  EXPECT_EQ(pass_count, 6);
 }
 
 // Each source could have a pass of its own, but the crosslinks carry only one.

@@ -184,12 +184,12 @@ TEST_F(CircuitTableTest, NewRouteEndsTheOldOneAndIgnoresItsMessages) {
   table.handle_request(4, {kCircuit, 2, {5}});
   EXPECT_THAT(informed_neighbors, ElementsAre(2, 3));
   table.handle_end(2, {kCircuit, 1});
-  EXPECT_EQ(table.route_datagram(kCircuit, 2, 100), kNoNode);
-  EXPECT_EQ(table.route_datagram(kCircuit, 4, 100), 5U);
-  EXPECT_EQ(table.route_datagram(kCircuit, 5, 100), 4U);
+  EXPECT_EQ(table.route_datagram(kCircuit, 2, Bytes(100)), kNoNode);
+  EXPECT_EQ(table.route_datagram(kCircuit, 4, Bytes(100)), 5U);
+  EXPECT_EQ(table.route_datagram(kCircuit, 5, Bytes(100)), 4U);
   table.remove_neighbor(5);
   EXPECT_THAT(informed_neighbors, ElementsAre(2, 3, 4));
-  EXPECT_EQ(table.route_datagram(kCircuit, 4, 100), kNoNode);
+  EXPECT_EQ(table.route_datagram(kCircuit, 4, Bytes(100)), kNoNode);
 }
 
 TEST_F(CircuitTableTest, RefusesCircuitsBeyondItsLimit) {

@@ -203,6 +203,7 @@ bool is_measured(const RowOutcome& outcome) {
 std::vector<Duration> compute_ideal_push_latencies(const RunIndex& run, OutageModel model) {
   std::vector<SpaceEdge> edges;
   for (SpaceEdge edge : list_space_edges(run, Direction::kPush)) {
+    if (model == OutageModel::kExcludeCrosslinks && edge.peer != kNoNode) continue;
     IntervalSet times = to_time_range(edge.start, edge.end);
     if (model == OutageModel::kExcludeCrashedNodes) {
       const NodeId peer = edge.peer != kNoNode ? edge.peer : run.passes[edge.pass_index].station;

@@ -16,7 +16,7 @@ SpaceLinkUsage measure_space_links(const RunIndex& run);
 // Refused and abandoned rows count in no latency and create no demand for capacity.
 bool is_measured(const RowOutcome& outcome);
 
-enum class OutageModel { kIgnoreCrashes, kExcludeCrashedNodes };
+enum class OutageModel { kIgnoreCrashes, kExcludeCrashedNodes, kExcludeCrosslinks };
 std::vector<Duration> compute_ideal_push_latencies(const RunIndex& run, OutageModel model);
 
 }  // namespace obt

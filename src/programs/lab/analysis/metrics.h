@@ -57,6 +57,7 @@ struct Metrics {
   std::optional<Percentiles> pull_latency;
   std::optional<Percentiles> ideal_push_latency;
   std::optional<Percentiles> ideal_push_latency_with_outages;  // Without the contact time of crashed nodes.
+  std::optional<Percentiles> ideal_push_latency_without_crosslinks;  // Only if the scenario has some.
   std::optional<Percentiles> startup_time;
   std::optional<Percentiles> last_byte_to_visible;
   std::optional<double> feedback_fraction;

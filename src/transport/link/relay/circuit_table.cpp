@@ -122,16 +122,17 @@ void CircuitTable::record_traffic(Circuit& circuit, Direction direction, std::si
   }
 }
 
-NodeId CircuitTable::route_datagram(const CircuitId& id, NodeId sender, std::size_t packet_bytes) {
+NodeId CircuitTable::route_datagram(const CircuitId& id, NodeId sender, ByteView datagram) {
   const auto entry = circuits_.find(id);
   if (entry == circuits_.end()) return kNoNode;
   Circuit& circuit = entry->second;
   if (sender != circuit.upstream && sender != circuit.downstream) return kNoNode;
   const bool is_downlink = sender == circuit.upstream;
-  record_traffic(circuit, is_downlink ? Direction::kPush : Direction::kPull, packet_bytes);
-  if (circuit.ends_here()) {
+  record_traffic(circuit, is_downlink ? Direction::kPush : Direction::kPull, datagram.size() + kIpv4UdpHeaderBytes);
+  if (const std::optional<ShortHeader> header = parse_short_header(datagram);
+      circuit.ends_here() && header && header->kind != PacketKind::kFrames) {
     RelayedBytes& bytes = relayed_traffic_[id.station][id.source];
-    (is_downlink ? bytes.downlink : bytes.uplink) += packet_bytes;
+    (is_downlink ? bytes.downlink : bytes.uplink) += datagram.size() - kPacketOverheadBytes;
   }
   return is_downlink ? circuit.downstream : circuit.upstream;
 }

@@ -56,7 +56,7 @@ class CircuitTable {
   // Returns where a datagram from `sender` goes next: a neighbor, the station, this node, or kNoNode to drop
   // it. A circuit takes datagrams only from its two adjacent nodes, so no mixture of old and new routes can
   // form a loop.
-  NodeId route_datagram(const CircuitId& id, NodeId sender, std::size_t packet_bytes);
+  NodeId route_datagram(const CircuitId& id, NodeId sender, ByteView datagram);
 
   // Ends the circuits that need another link than these.
   void set_links(std::span<const ObservedCrosslink> crosslinks, std::span<const ObservedPass> passes);
