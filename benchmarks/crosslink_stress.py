@@ -14,11 +14,10 @@ import subprocess
 from pathlib import Path
 
 from node_processes import OBT
-from scenario_files import PLAN_HEADER, TRANSFER_HEADER, format_node, write_lines
+from scenario_files import CROSSLINK_HEADER, PLAN_HEADER, TRANSFER_HEADER, format_node, write_lines
 
 PUSH_PERIOD_S = 40
 RUN_PERIOD_S = 240
-CROSSLINK_HEADER = "node,peer,start,end,mbps"
 
 
 def write_passes(directory: Path, generator: random.Random, nodes: list[str], stations: list[str]) -> float:

@@ -6,6 +6,7 @@ With --ring-mbps, it compares the scheduled plan without and with crosslinks ins
 
 import argparse
 import dataclasses
+import datetime
 import json
 import math
 import random
@@ -26,8 +27,8 @@ from plan_scorer import (
     match_passes,
     read_contacts,
 )
-from planning_cases import GEOMETRIES, ORIGIN, Geometry, run_scheduler, write_case
-from scenario_files import PLAN_HEADER, TRANSFER_HEADER, format_node, read_rows, write_lines
+from planning_cases import GEOMETRIES, ORIGIN, PERIOD_S, Geometry, run_scheduler, write_case
+from scenario_files import CROSSLINK_HEADER, PLAN_HEADER, TRANSFER_HEADER, format_node, read_rows, write_lines
 
 DRAIN_PERIOD_S = 5 * 3600
 DRIFT_PROBABILITY = 0.3
@@ -134,18 +135,24 @@ def write_scenario(
     write_lines(directory / "transfers.csv", [f"{TRANSFER_HEADER},ordered_by,file", *transfers])
 
 
-def write_rings(scale: Scale, directory: Path, geometry: Geometry, mbps: float) -> None:
+def list_ring_pairs(geometry: Geometry) -> list[str]:
     """Joins each satellite to the next one of its plane."""
     count = geometry.plane_count * geometry.plane_size
-    rows = [
-        f"sat-{index + 1:02},sat-{(index + geometry.plane_count) % count + 1:02},"
-        f"0,{scale.run_period_s / scale.time},{mbps * scale.bandwidth}"
-        for index in range(count)
-    ]
-    header = "node,peer,start,end,mbps"
-    write_lines(directory / "crosslink_plan.csv", [header, *rows])
+    return [f"sat-{index + 1:02},sat-{(index + geometry.plane_count) % count + 1:02}" for index in range(count)]
+
+
+def schedule_with_rings(root: Path, geometry: Geometry, mbps: float, price: float) -> list[Contact]:
+    period = f"{ORIGIN.isoformat()},{(ORIGIN + datetime.timedelta(seconds=PERIOD_S)).isoformat()}"
+    write_lines(root / "rings.csv", [CROSSLINK_HEADER, *(f"{pair},{period},{mbps}" for pair in list_ring_pairs(geometry))])
+    run_scheduler(root, "ring_plan.csv", f"--crosslinks rings.csv --price {price}")
+    return read_contacts(root / "ring_plan.csv", ORIGIN)
+
+
+def write_rings(scale: Scale, directory: Path, geometry: Geometry, mbps: float) -> None:
+    rows = [f"{pair},0,{scale.run_period_s / scale.time},{mbps * scale.bandwidth}" for pair in list_ring_pairs(geometry)]
+    write_lines(directory / "crosslink_plan.csv", [CROSSLINK_HEADER, *rows])
     actual_rows = [f"{row},{RING_LOSS_PERCENT},{RING_DELAY_MS / geometry.plane_size}" for row in rows]
-    write_lines(directory / "crosslinks.csv", [f"{header},loss_percent,delay_ms", *actual_rows])
+    write_lines(directory / "crosslinks.csv", [f"{CROSSLINK_HEADER},loss_percent,delay_ms", *actual_rows])
 
 
 def add_restores(scale: Scale, directory: Path, nodes: list[str]) -> None:
@@ -216,7 +223,7 @@ def main() -> None:
     parser.add_argument("--time-scale", type=float, default=100, help="The factor of time compression")
     parser.add_argument("--bandwidth-scale", type=float, default=0.05)
     parser.add_argument("--push-hours", type=float, default=12)
-    parser.add_argument("--schedule-options", default="", help="For `obt plan schedule`")
+    parser.add_argument("--ring-price", type=float, help="Schedule the rings' passes anew, with this --price")
     parser.add_argument("--restores", action="store_true", help="With rings, also pull a checkpoint every 4 h")
     parser.add_argument("--write-only", action="store_true", help="Write the scenarios, and run none")
     arguments = parser.parse_args()
@@ -229,7 +236,7 @@ def main() -> None:
         for time in times
         if time < scale.push_period_s
     )
-    run_scheduler(root, "plan.csv", arguments.schedule_options)
+    run_scheduler(root, "plan.csv", "")
     passes = read_contacts(root / "visibility.csv", ORIGIN)
     plans = {
         "first_come": book_first_come(passes, read_rows(root / "stations.csv")),
@@ -237,6 +244,10 @@ def main() -> None:
     }
     if arguments.ring_mbps:
         plans = {"scheduled": plans["scheduled"], "rings": plans["scheduled"]}
+    if arguments.ring_price is not None:
+        plans["rings"] = schedule_with_rings(root, GEOMETRIES[arguments.geometry], arguments.ring_mbps, arguments.ring_price)
+        seconds = [sum(contact.end - contact.start for contact in plan) for plan in plans.values()]
+        print(f"antenna_time_ratio={seconds[1] / seconds[0]:.2f}")
     corpus = arguments.prose.read_bytes() if arguments.prose else b""
     if corpus:
         plans = {"scheduled": plans["scheduled"]}

@@ -4,6 +4,7 @@ import csv
 from pathlib import Path
 
 PLAN_HEADER = "node,station,start,end,downlink_mbps,uplink_mbps"
+CROSSLINK_HEADER = "node,peer,start,end,mbps"
 TRANSFER_HEADER = "time,node,direction,stream,size_bytes"
 
 

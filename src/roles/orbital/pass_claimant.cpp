@@ -94,9 +94,11 @@ void PassClaimant::update_demand() {
     const PeerStatus* status = agent_.peers.find_status(station);
     return status != nullptr && status->plan_version > agent_.context.plan->get_version();
   });
+  const WaitingPushes pushes = downlink_.list_waiting_pushes();
   PassDemand demand{.uplink = compute_claim(pulls_.list_waiting_pulls(), now),
-                    .has_transfers = awaits_plan || !agent_.ledger.get_entries().empty()};
-  std::optional<PassClaim> claim = compute_claim(downlink_.list_waiting_pushes(), now);
+.waiting_push_bytes = pushes.size_bytes,
+ .has_transfers = awaits_plan || !agent_.ledger.get_entries().empty()};
+  std::optional<PassClaim> claim = compute_claim(pushes.entries, now);
   if (!claim && demand_.downlink && discard_slow_read_ahead()) claim = demand_.downlink;
   update_downlink_claim(demand, claim);
   if (std::exchange(demand_, demand) != demand) agent_.link->set_pass_demand(demand);

@@ -120,9 +120,9 @@ bool DownlinkSelector::may_start_ranges(NodeId station) const {
   return is_usable(station) && obstacles_.get_pass_grant(station).has_downlink;
 }
 
-std::vector<const CustodyEntry*> DownlinkSelector::list_waiting_pushes() const {
+WaitingPushes DownlinkSelector::list_waiting_pushes() const {
   const std::vector<TransferId> ids = schedule_.list_next_pushes(kExaminedPushCount);
-  std::vector<const CustodyEntry*> pushes;
+  WaitingPushes pushes;
   for (const TransferId& id : ids) {
     const CustodyEntry& entry = *ledger_.find_entry(id);
     IntervalSet ranges = ledger_.get_held_ranges(entry);
@@ -134,14 +134,16 @@ std::vector<const CustodyEntry*> DownlinkSelector::list_waiting_pushes() const {
     if (!peers_.get_open_peers().empty() && std::ranges::all_of(peers_.get_open_peers(), is_paused))
       ranges.clear();
     // The last one stands for those that are not examined.
-    if (!ranges.empty() || (ids.size() == kExaminedPushCount && id == ids.back())) pushes.push_back(&entry);
+    if (!ranges.empty() || (ids.size() == kExaminedPushCount && id == ids.back())) pushes.entries.push_back(&entry);
+    pushes.size_bytes += ranges.count_bytes();
   }
+  if (ids.size() == kExaminedPushCount) pushes.size_bytes = schedule_.get_backlog_bytes(Direction::kPush);
   return pushes;
 }
 
 // A push that loses its grant in mid-file yields at once, and what was read ahead may go to another station.
 void DownlinkSelector::handle_grant_change() {
-  const std::vector<const CustodyEntry*> pushes = list_waiting_pushes();
+  const std::vector<const CustodyEntry*> pushes = list_waiting_pushes().entries;
   const std::vector<NodeId> stations = list_stations();
   const bool has_grant =
       std::ranges::any_of(stations, std::bind_front(&DownlinkSelector::may_start_ranges, this));

@@ -10,6 +10,11 @@
 
 namespace obt {
 
+struct WaitingPushes {
+  std::vector<const CustodyEntry*> entries;
+  std::uint64_t size_bytes = 0;
+};
+
 class DownlinkSelector {
  public:
   DownlinkSelector(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
@@ -20,7 +25,7 @@ class DownlinkSelector {
   // file.
   bool may_archive_have_file(const CustodyEntry& entry) const;
   // The next pushes in send order that have ranges which are neither in custody nor under way.
-  std::vector<const CustodyEntry*> list_waiting_pushes() const;
+  WaitingPushes list_waiting_pushes() const;
 
   // The CustodyPolicy answers of an orbital node.
   const Manifest* select_manifest(const CustodyEntry& entry, NodeId station) const;

@@ -28,8 +28,7 @@ class RateController {
   PacingPolicy get_pacing_policy() const;
   MonotonicTime get_step_time() const { return step_time_; }
   void set_expected_rate(MonotonicTime now, BitRate expected_rate);
-  // On a link that several contacts share, the rate stays close to this contact's share. With a share of 0,
-  // the last packets and repairs keep the previous limit.
+  // On a link that several contacts share, the rate stays close to this contact's share.
   void set_share(MonotonicTime now, std::optional<BitRate> share);
   void restore_expected_rate(MonotonicTime now);  // After other senders have left the bottleneck.
   void start_probing(MonotonicTime now);

@@ -240,7 +240,8 @@ void CircuitTable::book_flow(Circuit& circuit, Direction direction) {
   const std::array<SharedLink*, 2> links = list_links(circuit, direction);
   flow.offer = kUnlimitedShare.to_mbps();
   flow.is_first = true;
-  const MonotonicTime arrival_time = loop_.get_time() + circuit.request.round_trip_time;
+  // A source that is about to finish cannot take over from another, or from its own other circuits.
+  const MonotonicTime arrival_time = loop_.get_time() + (circuit.downlink_end_time ? 0s : circuit.request.round_trip_time);
   for (const SharedLink* link : links) {
     if (link == nullptr) continue;
     flow.offer = std::min(flow.offer, link->compute_offer(arrival_time));
@@ -293,6 +294,11 @@ void CircuitTable::send_changes(Circuit& circuit) {
     neighbors_.send_message(circuit.upstream, CircuitGrant{circuit.request.circuit, circuit.request.number,
                                                            *circuit.sent_grant_limits});
   }
+}
+
+Duration CircuitTable::get_round_trip_time(NodeId neighbor) const {
+  const auto crosslink = crosslinks_.find(neighbor);
+  return crosslink != crosslinks_.end() ? crosslink->second.round_trip_time : 0s;
 }
 
 std::optional<CircuitRates> CircuitTable::find_own_shares(const CircuitId& id) const {

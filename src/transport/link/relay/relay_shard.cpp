@@ -160,7 +160,7 @@ class ForwardingShard final : public RelayShard, ShardClient, NeighborLinks {
       if (window && window->plans_transmission(wall_time)) outbound.planned_rate = window->send_rate;
       const PathSample* sample = link.find_latest_sample();
       if (sample != nullptr) outbound.delay = sample->one_way_delay;
-      crosslinks.push_back({neighbor, outbound, sample != nullptr ? sample->round_trip_time : 0s});
+      crosslinks.push_back({neighbor, outbound, link.get_minimum_round_trip_time()});
       routes_.set_crosslink_rate(neighbor, outbound.planned_rate);
     }
     return crosslinks;

@@ -12,6 +12,8 @@ constexpr Duration kGroundPollInterval = 20s;
 constexpr Duration kContactOpeningTimeout = 3s;
 constexpr Duration kShortBackoff = 250ms;
 constexpr Duration kUnansweredBackoff = 20s;  // The share of a source that is not answered is wasted.
+constexpr Duration kAssumedPassRoundTrip = 30ms;
+constexpr Duration kStallTimeout = 300ms;
 constexpr Duration kOwnPassProbeInterval = 45ms;
 constexpr Duration kOwnPassOpeningTime = 300ms;  // Until then, no relayed contact replaces an own one.
 
@@ -157,7 +159,7 @@ void SourceCircuits::update_circuits(std::span<const PassRoute> all_routes, cons
   }
   for (const PassRoute& route : std::span(routes).first(std::min(routes.size(), idle_count)))
     add_circuit(route);
-  for (const Circuit& circuit : circuits_) send_request(circuit, demand);
+  send_requests(demand);
 }
 
 void SourceCircuits::add_circuit(const PassRoute& route) {
@@ -170,18 +172,38 @@ void SourceCircuits::add_circuit(const PassRoute& route) {
   circuits_.insert(longer, {route, id, circuit_count_});
 }
 
-void SourceCircuits::send_request(const Circuit& circuit, const PassDemand& demand) {
-  CircuitRequest request{.circuit = circuit.id,
-                         .number = circuit.number,
-                         .remaining_hops = circuit.route.hops,
-                         .hop_count = static_cast<std::uint8_t>(circuit.route.hops.size()),
-                         .downlink = demand.downlink,
-                         .uplink = demand.uplink,
-                         .limits = {kUnlimitedShare, kUnlimitedShare},
-                         .send_time = environment_.loop.get_wall_time()};
-  if (demand.downlink_end_time)
-    request.downlink_duration = *demand.downlink_end_time - environment_.loop.get_time();
-  table_.handle_request(environment_.self, std::move(request));
+// Until data that the source decides to send now could be on the pass. It is 0 for a circuit that is sending.
+Duration SourceCircuits::estimate_startup_time(const Circuit& circuit) const {
+  if (circuit.has_opened && circuit.shares.downlink > BitRate{}) return 0s;
+  const Duration round_trip_time = table_.get_round_trip_time(circuit.route.hops.front()) * std::ssize(circuit.route.hops);
+  return circuit.has_opened ? round_trip_time : 2 * round_trip_time + kAssumedPassRoundTrip;
+}
+
+// A route gets no downlink claim if the shorter ones will have sent everything before it could start. It would
+// only keep other sources off its links.
+void SourceCircuits::send_requests(const PassDemand& demand) {
+  const MonotonicTime now = environment_.loop.get_time();
+  const std::uint64_t previous_bytes = std::exchange(waiting_push_bytes_, demand.waiting_push_bytes);
+  if (previous_bytes == 0 || waiting_push_bytes_ < previous_bytes) progress_time_ = now;
+  const bool is_stalled = now > progress_time_ + kStallTimeout;  // A share can lead to a station that is full.
+  BitRate total_rate;
+  for (const auto& [station, share] : table_.list_own_pass_shares())
+    total_rate.bits_per_second += share.downlink.value_or(share.downlink_capacity).bits_per_second;
+  for (const Circuit& circuit : circuits_) {
+    const bool is_useful = is_stalled || compute_transmission_time(demand.waiting_push_bytes, total_rate).value_or(Duration::max()) >= estimate_startup_time(circuit);
+    if (is_useful) total_rate.bits_per_second += circuit.shares.downlink.bits_per_second;
+    CircuitRequest request{.circuit = circuit.id,
+                           .number = circuit.number,
+                           .remaining_hops = circuit.route.hops,
+                           .hop_count = static_cast<std::uint8_t>(circuit.route.hops.size()),
+                           .downlink = is_useful ? demand.downlink : std::nullopt,
+                           .uplink = demand.uplink,
+                           .limits = {kUnlimitedShare, kUnlimitedShare},
+                           .send_time = environment_.loop.get_wall_time()};
+    if (request.downlink && demand.downlink_end_time)
+      request.downlink_duration = *demand.downlink_end_time - now;
+    table_.handle_request(environment_.self, std::move(request));
+  }
 }
 
 std::list<SourceCircuits::Circuit>::iterator SourceCircuits::remove_circuit(

@@ -48,7 +48,8 @@ class SourceCircuits {
   std::vector<PassRoute> select_routes(std::span<const PassRoute> routes) const;
   bool needs_control_contact(const PassDemand& demand);
   void add_circuit(const PassRoute& route);
-  void send_request(const Circuit& circuit, const PassDemand& demand);
+  void send_requests(const PassDemand& demand);
+  Duration estimate_startup_time(const Circuit& circuit) const;
   std::list<Circuit>::iterator remove_circuit(std::list<Circuit>::iterator circuit);
 
   const Circuit* select_control_circuit() const;
@@ -69,6 +70,8 @@ class SourceCircuits {
   bool needs_control_contact_ = false;
   MonotonicTime next_poll_time_;  // When a node without transfers next asks the ground for commands.
   MonotonicTime next_probe_time_;
+  std::uint64_t waiting_push_bytes_ = 0;
+  MonotonicTime progress_time_;  // When waiting_push_bytes_ last fell, or was 0.
 };
 
 }  // namespace obt

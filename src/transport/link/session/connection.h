@@ -76,6 +76,7 @@ class Connection {
     return schedule_.has_peer_timed_out(tolerance);
   }
   Duration get_report_interval() const { return path_.report_interval; }
+  Duration get_minimum_round_trip_time() const { return path_.minimum_round_trip_time; }
   std::size_t get_mtu() const { return mtu_.get_datagram_bytes() + options_.header_bytes; }
 
  private:
