@@ -138,18 +138,26 @@ def write_scenario(
 def list_ring_pairs(geometry: Geometry) -> list[str]:
     """Joins each satellite to the next one of its plane."""
     count = geometry.plane_count * geometry.plane_size
-    return [f"sat-{index + 1:02},sat-{(index + geometry.plane_count) % count + 1:02}" for index in range(count)]
+    return [
+        f"sat-{index + 1:02},sat-{(index + geometry.plane_count) % count + 1:02}" for index in range(count)
+    ]
 
 
 def schedule_with_rings(root: Path, geometry: Geometry, mbps: float, price: float) -> list[Contact]:
     period = f"{ORIGIN.isoformat()},{(ORIGIN + datetime.timedelta(seconds=PERIOD_S)).isoformat()}"
-    write_lines(root / "rings.csv", [CROSSLINK_HEADER, *(f"{pair},{period},{mbps}" for pair in list_ring_pairs(geometry))])
+    write_lines(
+        root / "rings.csv",
+        [CROSSLINK_HEADER, *(f"{pair},{period},{mbps}" for pair in list_ring_pairs(geometry))],
+    )
     run_scheduler(root, "ring_plan.csv", f"--crosslinks rings.csv --price {price}")
     return read_contacts(root / "ring_plan.csv", ORIGIN)
 
 
 def write_rings(scale: Scale, directory: Path, geometry: Geometry, mbps: float) -> None:
-    rows = [f"{pair},0,{scale.run_period_s / scale.time},{mbps * scale.bandwidth}" for pair in list_ring_pairs(geometry)]
+    rows = [
+        f"{pair},0,{scale.run_period_s / scale.time},{mbps * scale.bandwidth}"
+        for pair in list_ring_pairs(geometry)
+    ]
     write_lines(directory / "crosslink_plan.csv", [CROSSLINK_HEADER, *rows])
     actual_rows = [f"{row},{RING_LOSS_PERCENT},{RING_DELAY_MS / geometry.plane_size}" for row in rows]
     write_lines(directory / "crosslinks.csv", [f"{CROSSLINK_HEADER},loss_percent,delay_ms", *actual_rows])
@@ -224,7 +232,9 @@ def main() -> None:
     parser.add_argument("--bandwidth-scale", type=float, default=0.05)
     parser.add_argument("--push-hours", type=float, default=12)
     parser.add_argument("--ring-price", type=float, help="Schedule the rings' passes anew, with this --price")
-    parser.add_argument("--restores", action="store_true", help="With rings, also pull a checkpoint every 4 h")
+    parser.add_argument(
+        "--restores", action="store_true", help="With rings, also pull a checkpoint every 4 h"
+    )
     parser.add_argument("--write-only", action="store_true", help="Write the scenarios, and run none")
     arguments = parser.parse_args()
     scale = Scale(arguments.time_scale, arguments.bandwidth_scale, arguments.push_hours * 3600)
@@ -245,7 +255,9 @@ def main() -> None:
     if arguments.ring_mbps:
         plans = {"scheduled": plans["scheduled"], "rings": plans["scheduled"]}
     if arguments.ring_price is not None:
-        plans["rings"] = schedule_with_rings(root, GEOMETRIES[arguments.geometry], arguments.ring_mbps, arguments.ring_price)
+        plans["rings"] = schedule_with_rings(
+            root, GEOMETRIES[arguments.geometry], arguments.ring_mbps, arguments.ring_price
+        )
         seconds = [sum(contact.end - contact.start for contact in plan) for plan in plans.values()]
         print(f"antenna_time_ratio={seconds[1] / seconds[0]:.2f}")
     corpus = arguments.prose.read_bytes() if arguments.prose else b""
@@ -259,7 +271,9 @@ def main() -> None:
             write_rings(scale, root / name, GEOMETRIES[arguments.geometry], arguments.ring_mbps)
         if name == "rings" and arguments.restores:
             restore_count = math.ceil(scale.push_period_s / RESTORE_INTERVAL_S)
-            add_restores(scale, root / name, generator.sample(sorted({node for _, node in pushes}), restore_count))
+            add_restores(
+                scale, root / name, generator.sample(sorted({node for _, node in pushes}), restore_count)
+            )
     if arguments.write_only:
         return
     processes = []

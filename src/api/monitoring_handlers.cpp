@@ -178,16 +178,16 @@ HttpResponse list_links(const ApiCall& call) {
   const NodeSnapshot snapshot = call.get_snapshot();
   const auto describe_link = [&](const LinkStatus& link) {
     return Json({{"peer", call.get_name_lookup()(link.peer)},
-                     {"state", kStateNames.at(static_cast<std::size_t>(link.state))},
-                     {"pass_holder",
-                      link.pass_holder == kNoNode ? Json() : Json(call.get_name_lookup()(link.pass_holder))},
-                     {"send_mbps", link.send_rate.to_mbps()},
-                     {"receive_mbps", link.receive_rate.to_mbps()},
-                     {"round_trip_s", to_seconds(link.round_trip_time)},
-                     {"loss_fraction", link.loss_fraction},
-                     {"sent_bytes", link.sent_bytes},
-                     {"sent_feedback_bytes", link.sent_feedback_bytes},
-                     {"received_bytes", link.received_bytes}});
+                 {"state", kStateNames.at(static_cast<std::size_t>(link.state))},
+                 {"pass_holder",
+                  link.pass_holder == kNoNode ? Json() : Json(call.get_name_lookup()(link.pass_holder))},
+                 {"send_mbps", link.send_rate.to_mbps()},
+                 {"receive_mbps", link.receive_rate.to_mbps()},
+                 {"round_trip_s", to_seconds(link.round_trip_time)},
+                 {"loss_fraction", link.loss_fraction},
+                 {"sent_bytes", link.sent_bytes},
+                 {"sent_feedback_bytes", link.sent_feedback_bytes},
+                 {"received_bytes", link.received_bytes}});
   };
   Json links = Json::array();
   for (const LinkStatus& link : snapshot.links) links.push_back(describe_link(link));
@@ -202,7 +202,8 @@ HttpResponse list_links(const ApiCall& call) {
                       {"downlink_mbps", route.downlink_share.to_mbps()},
                       {"uplink_mbps", route.uplink_share.to_mbps()}});
   }
-  return make_json_response({{"links", links}, {"crosslinks", crosslinks}, {"routes", routes}, {"counters", snapshot.counters}});
+  return make_json_response(
+      {{"links", links}, {"crosslinks", crosslinks}, {"routes", routes}, {"counters", snapshot.counters}});
 }
 
 }  // namespace obt

@@ -126,11 +126,13 @@ void add_link_metrics(MetricSet& metrics, const LinkStatus& link, const promethe
 }
 
 void add_relay_metrics(MetricSet& metrics, const RelayStatus& relay, const NodeNameLookup& get_node_name) {
-  for (const LinkStatus& link : relay.crosslinks) add_link_metrics(metrics, link, {{"peer", get_node_name(link.peer)}});
+  for (const LinkStatus& link : relay.crosslinks)
+    add_link_metrics(metrics, link, {{"peer", get_node_name(link.peer)}});
   for (const RouteStatus& route : relay.routes) {
-    for (const auto& [direction, share] : {std::pair("downlink", route.downlink_share), std::pair("uplink", route.uplink_share)}) {
-      metrics.add_gauge("route_share_bytes_per_second", "The rate that a route over crosslinks gives this node.",
-                        share.bits_per_second / 8.0,
+    for (const auto& [direction, share] :
+         {std::pair("downlink", route.downlink_share), std::pair("uplink", route.uplink_share)}) {
+      metrics.add_gauge("route_share_bytes_per_second",
+                        "The rate that a route over crosslinks gives this node.", share.bits_per_second / 8.0,
                         {{"station", get_node_name(route.station)},
                          {"first_hop", get_node_name(route.hops.front())},
                          {"pass_holder", get_node_name(route.hops.back())},
@@ -138,9 +140,11 @@ void add_relay_metrics(MetricSet& metrics, const RelayStatus& relay, const NodeN
     }
   }
   for (const auto& [source, bytes] : relay.relayed_totals) {
-    for (const auto& [direction, size_bytes] : {std::pair("downlink", bytes.downlink), std::pair("uplink", bytes.uplink)}) {
-      metrics.add_counter("relayed_bytes", "What this node's passes carried for a source other than their holder.",
-                          size_bytes, {{"source", get_node_name(source)}, {"direction", direction}});
+    for (const auto& [direction, size_bytes] :
+         {std::pair("downlink", bytes.downlink), std::pair("uplink", bytes.uplink)}) {
+      metrics.add_counter("relayed_bytes",
+                          "What this node's passes carried for a source other than their holder.", size_bytes,
+                          {{"source", get_node_name(source)}, {"direction", direction}});
     }
   }
 }

@@ -156,7 +156,8 @@ RelayedBytes PassRecorder::record_relayed_traffic(PassRecord& pass, const LinkSt
   RelayedBytes total;
   for (auto [source, bytes] : agent_.relays.take_traffic(link.peer)) {
     if (is_in_orbit_) bytes.downlink = std::llround(bytes.downlink * (1 - link.loss_fraction));
-    const bool is_listed = pass.relayed_bytes.contains(source) || pass.relayed_bytes.size() < kMaximumListedSourceCount;
+    const bool is_listed =
+        pass.relayed_bytes.contains(source) || pass.relayed_bytes.size() < kMaximumListedSourceCount;
     pass.relayed_bytes[is_listed ? source : kNoNode] += bytes;
     total += bytes;
   }
@@ -171,7 +172,8 @@ void PassRecorder::measure_passes() {
     const bool is_relayed = link.pass_holder != kNoNode;  // Another node's pass has replaced this one.
     if (is_relayed) link.last_heard_time.reset();
     measure_pass(measurement, link);
-    if (is_relayed || (!agent_.peers.is_open(peer) && link.last_heard_time < context_.get_time() - kSilenceTimeout)) {
+    if (is_relayed ||
+        (!agent_.peers.is_open(peer) && link.last_heard_time < context_.get_time() - kSilenceTimeout)) {
       end_pass(peer);
     } else if (has_next_pass_begun(measurement)) {
       end_pass(peer);
@@ -205,7 +207,8 @@ void PassRecorder::measure_pass(Measurement& measurement, const LinkStatus& link
     const DirectionSample previous = std::exchange(measurement.directions[index].totals, totals);
     std::uint64_t& deducted_bytes = measurement.directions[index].deducted_bytes;
     const std::uint64_t contact_bytes = totals.payload_bytes - previous.payload_bytes;
-    const std::uint64_t foreign_bytes = std::min(contact_bytes, subtract_saturating(get_foreign_bytes(link, index), deducted_bytes));
+    const std::uint64_t foreign_bytes =
+        std::min(contact_bytes, subtract_saturating(get_foreign_bytes(link, index), deducted_bytes));
     deducted_bytes += foreign_bytes;
     const DirectionSample sample{
         contact_bytes - foreign_bytes + (index == kDownlinkIndex ? relayed.downlink : relayed.uplink),

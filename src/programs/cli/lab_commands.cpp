@@ -139,13 +139,14 @@ ExitStatus run_demo(const LabOptions& options, const GlobalOptions& global) {
                                          .file_size_scale = 0.25,
                                          .submission_fraction = 0.4,
                                          .fault_count = 1,
- .crosslinks = CrosslinkTopology::kRing});
+                                         .crosslinks = CrosslinkTopology::kRing});
   scenario.drain = 2s;
   scenario.name = "demo";
-  fmt::print(stderr,
-             "One orbit in a minute: passes last about 5 s, at 1/20 of the real rates, with 3 to 8% loss.\n"
-             "Some start late or end early, and a station crashes. The satellites of each plane form a ring,\n"
-             "so any pass carries the files of all twelve.\n\n");
+  fmt::print(
+      stderr,
+      "One orbit in a minute: passes last about 5 s, at 1/20 of the real rates, with 3 to 8% loss.\n"
+      "Some start late or end early, and a station crashes. The satellites of each plane form a ring,\n"
+      "so any pass carries the files of all twelve.\n\n");
   return run_scenario(scenario, options, global);
 }
 

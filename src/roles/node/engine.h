@@ -7,11 +7,11 @@
 #include "archive/status/pass_history.h"
 #include "archive/status/submission.h"
 #include "custody/messaging/disk_history.h"
+#include "custody/messaging/relay_statistics.h"
 #include "custody/messaging/trace.h"
 #include "format/plan/plan_file.h"
 #include "roles/orbital/push/push_writer.h"
 #include "transport/link/link_layer.h"
-#include "custody/messaging/relay_statistics.h"
 
 namespace obt {
 

@@ -96,8 +96,8 @@ void PassClaimant::update_demand() {
   });
   const WaitingPushes pushes = downlink_.list_waiting_pushes();
   PassDemand demand{.uplink = compute_claim(pulls_.list_waiting_pulls(), now),
-.waiting_push_bytes = pushes.size_bytes,
- .has_transfers = awaits_plan || !agent_.ledger.get_entries().empty()};
+                    .waiting_push_bytes = pushes.size_bytes,
+                    .has_transfers = awaits_plan || !agent_.ledger.get_entries().empty()};
   std::optional<PassClaim> claim = compute_claim(pushes.entries, now);
   if (!claim && demand_.downlink && discard_slow_read_ahead()) claim = demand_.downlink;
   update_downlink_claim(demand, claim);

@@ -28,7 +28,7 @@ struct PassDemand {
   // Set once the last data of the downlink's claim has been read ahead: when the link will have sent it.
   std::optional<MonotonicTime> downlink_end_time;
   std::uint64_t waiting_push_bytes = 0;  // Those that no contact has read ahead yet.
-  bool has_transfers = false;  // They need control messages, also if no data is left.
+  bool has_transfers = false;            // They need control messages, also if no data is left.
 
   bool operator==(const PassDemand&) const = default;
 };

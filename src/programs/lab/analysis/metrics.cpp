@@ -156,7 +156,8 @@ Metrics compute_metrics(const RunIndex& run) {
   metrics.ideal_push_latency =
       compute_percentiles(compute_ideal_push_latencies(run, OutageModel::kIgnoreCrashes));
   if (run.scenario.has_crosslinks())
-    metrics.ideal_push_latency_without_crosslinks = compute_percentiles(compute_ideal_push_latencies(run, OutageModel::kExcludeCrosslinks));
+    metrics.ideal_push_latency_without_crosslinks =
+        compute_percentiles(compute_ideal_push_latencies(run, OutageModel::kExcludeCrosslinks));
   metrics.ideal_push_latency_with_outages =
       compute_percentiles(compute_ideal_push_latencies(run, OutageModel::kExcludeCrashedNodes));
   return metrics;

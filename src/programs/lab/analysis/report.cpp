@@ -140,8 +140,10 @@ std::string format_metric_lines(const Metrics& metrics) {
   text += format_percentile_line("Push latency", metrics.push_latency);
   text += format_percentile_line("Ideal push latency", metrics.ideal_push_latency);
   if (metrics.push_latency && metrics.ideal_push_latency_without_crosslinks) {
-    text += format_line("Gain of crosslinks", fmt::format("mean push latency {:.1f} s; without them at least {:.1f} s",
-                                    to_seconds(metrics.push_latency->mean), to_seconds(metrics.ideal_push_latency_without_crosslinks->mean)));
+    text += format_line("Gain of crosslinks",
+                        fmt::format("mean push latency {:.1f} s; without them at least {:.1f} s",
+                                    to_seconds(metrics.push_latency->mean),
+                                    to_seconds(metrics.ideal_push_latency_without_crosslinks->mean)));
   }
   text += format_percentile_line("Pull latency", metrics.pull_latency);
   text += format_percentile_line("Pass start-up", metrics.startup_time);
@@ -197,7 +199,10 @@ ReportJson format_report_json(const Scenario& scenario, const Report& report) {
           {"mean_push_latency_s", to_seconds(metrics.push_latency.value_or(Percentiles{}).mean)},
           {"mean_ideal_push_latency_s", to_seconds(metrics.ideal_push_latency.value_or(Percentiles{}).mean)},
           {"ideal_push_latency_with_outages_s", format_percentiles(metrics.ideal_push_latency_with_outages)},
-          {"mean_ideal_push_latency_without_crosslinks_s", to_seconds(metrics.ideal_push_latency_without_crosslinks.value_or(metrics.ideal_push_latency.value_or(Percentiles{})).mean)},
+          {"mean_ideal_push_latency_without_crosslinks_s",
+           to_seconds(metrics.ideal_push_latency_without_crosslinks
+                          .value_or(metrics.ideal_push_latency.value_or(Percentiles{}))
+                          .mean)},
           {"mean_ideal_push_latency_with_outages_s",
            to_seconds(metrics.ideal_push_latency_with_outages.value_or(Percentiles{}).mean)},
           {"startup_ms", format_percentiles(metrics.startup_time, 1ms)},

@@ -134,7 +134,8 @@ WaitingPushes DownlinkSelector::list_waiting_pushes() const {
     if (!peers_.get_open_peers().empty() && std::ranges::all_of(peers_.get_open_peers(), is_paused))
       ranges.clear();
     // The last one stands for those that are not examined.
-    if (!ranges.empty() || (ids.size() == kExaminedPushCount && id == ids.back())) pushes.entries.push_back(&entry);
+    if (!ranges.empty() || (ids.size() == kExaminedPushCount && id == ids.back()))
+      pushes.entries.push_back(&entry);
     pushes.size_bytes += ranges.count_bytes();
   }
   if (ids.size() == kExaminedPushCount) pushes.size_bytes = schedule_.get_backlog_bytes(Direction::kPush);

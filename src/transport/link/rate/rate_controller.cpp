@@ -26,7 +26,7 @@ constexpr Duration kPlanVerificationDuration = 150ms;
 // A share of a link.
 constexpr double kRateLimitPerShare = 1.08;  // The excess keeps a queue at the bottleneck.
 constexpr double kRateFloorPerShare = 0.98;
-constexpr double kFloorlessQueueRatio = 1.8;           // Of the target.
+constexpr double kFloorlessQueueRatio = 1.8;            // Of the target.
 constexpr double kUnsharedFloorPerExpectedRate = 0.25;  // Without a share, for the last packets and repairs.
 constexpr double kPlausibleCapacityPerShare = 0.8;
 constexpr double kSuspectSharedLossFraction = 0.08;
@@ -136,7 +136,8 @@ void RateController::set_expected_rate(MonotonicTime now, BitRate expected_rate)
 void RateController::set_share(MonotonicTime now, std::optional<BitRate> share) {
   const double previous_share = std::exchange(share_, to_bytes_per_second(share.value_or(BitRate())));
   has_zero_share_ = share == BitRate{};
-  rate_limit_ = share ? clamp_rate(has_zero_share_ ? get_rate_floor() : kRateLimitPerShare * share_) : to_bytes_per_second(kMaximumRate);
+  rate_limit_ = share ? clamp_rate(has_zero_share_ ? get_rate_floor() : kRateLimitPerShare * share_)
+                      : to_bytes_per_second(kMaximumRate);
   if (std::min(capacity_, previous_share) >= kPlausibleCapacityPerShare * share_ ||
       previous_share < kPlausibleCapacityPerShare * share_)
     share_confirmation_time_ = now;

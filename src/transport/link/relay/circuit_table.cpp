@@ -128,7 +128,8 @@ NodeId CircuitTable::route_datagram(const CircuitId& id, NodeId sender, ByteView
   Circuit& circuit = entry->second;
   if (sender != circuit.upstream && sender != circuit.downstream) return kNoNode;
   const bool is_downlink = sender == circuit.upstream;
-  record_traffic(circuit, is_downlink ? Direction::kPush : Direction::kPull, datagram.size() + kIpv4UdpHeaderBytes);
+  record_traffic(circuit, is_downlink ? Direction::kPush : Direction::kPull,
+                 datagram.size() + kIpv4UdpHeaderBytes);
   if (const std::optional<ShortHeader> header = parse_short_header(datagram);
       circuit.ends_here() && header && header->kind != PacketKind::kFrames) {
     RelayedBytes& bytes = relayed_traffic_[id.station][id.source];
@@ -241,7 +242,8 @@ void CircuitTable::book_flow(Circuit& circuit, Direction direction) {
   flow.offer = kUnlimitedShare.to_mbps();
   flow.is_first = true;
   // A source that is about to finish cannot take over from another, or from its own other circuits.
-  const MonotonicTime arrival_time = loop_.get_time() + (circuit.downlink_end_time ? 0s : circuit.request.round_trip_time);
+  const MonotonicTime arrival_time =
+      loop_.get_time() + (circuit.downlink_end_time ? 0s : circuit.request.round_trip_time);
   for (const SharedLink* link : links) {
     if (link == nullptr) continue;
     flow.offer = std::min(flow.offer, link->compute_offer(arrival_time));

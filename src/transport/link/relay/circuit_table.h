@@ -67,7 +67,7 @@ class CircuitTable {
   std::optional<CircuitRates> find_own_shares(
       const CircuitId& id) const;                               // nullopt until the holder answers.
   std::map<NodeId, OwnPassShare> list_own_pass_shares() const;  // By station.
-  Duration get_round_trip_time(NodeId neighbor) const ;  // 0 if it is not in contact.
+  Duration get_round_trip_time(NodeId neighbor) const;          // 0 if it is not in contact.
   bool has_pass(NodeId station) const { return passes_.contains(station); }
   bool has_claims() const { return has_claims_; }
   bool has_ending_claims() const { return has_ending_claims_; }

@@ -95,8 +95,7 @@ class ForwardingShard final : public RelayShard, ShardClient, NeighborLinks {
 
   // The station gets the source's datagram without a header, as if it had come directly.
   void forward_datagram(NodeId sender, ByteView header, const RelayedDatagram& relayed) {
-    const NodeId receiver =
-        circuits_.route_datagram(relayed.circuit, sender, relayed.bytes);
+    const NodeId receiver = circuits_.route_datagram(relayed.circuit, sender, relayed.bytes);
     if (receiver == kNoNode) return;
     if (receiver == environment_.self)
       return stations_.handle_datagrams(relayed.circuit.station, relayed.bytes, relayed.bytes.size());

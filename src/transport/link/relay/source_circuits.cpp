@@ -175,22 +175,27 @@ void SourceCircuits::add_circuit(const PassRoute& route) {
 // Until data that the source decides to send now could be on the pass. It is 0 for a circuit that is sending.
 Duration SourceCircuits::estimate_startup_time(const Circuit& circuit) const {
   if (circuit.has_opened && circuit.shares.downlink > BitRate{}) return 0s;
-  const Duration round_trip_time = table_.get_round_trip_time(circuit.route.hops.front()) * std::ssize(circuit.route.hops);
+  const Duration round_trip_time =
+      table_.get_round_trip_time(circuit.route.hops.front()) * std::ssize(circuit.route.hops);
   return circuit.has_opened ? round_trip_time : 2 * round_trip_time + kAssumedPassRoundTrip;
 }
 
-// A route gets no downlink claim if the shorter ones will have sent everything before it could start. It would
-// only keep other sources off its links.
+// A route gets no downlink claim if the shorter ones will have sent everything before it could start. It
+// would only keep other sources off its links.
 void SourceCircuits::send_requests(const PassDemand& demand) {
   const MonotonicTime now = environment_.loop.get_time();
   const std::uint64_t previous_bytes = std::exchange(waiting_push_bytes_, demand.waiting_push_bytes);
   if (previous_bytes == 0 || waiting_push_bytes_ < previous_bytes) progress_time_ = now;
-  const bool is_stalled = now > progress_time_ + kStallTimeout;  // A share can lead to a station that is full.
+  const bool is_stalled =
+      now > progress_time_ + kStallTimeout;  // A share can lead to a station that is full.
   BitRate total_rate;
   for (const auto& [station, share] : table_.list_own_pass_shares())
     total_rate.bits_per_second += share.downlink.value_or(share.downlink_capacity).bits_per_second;
   for (const Circuit& circuit : circuits_) {
-    const bool is_useful = is_stalled || compute_transmission_time(demand.waiting_push_bytes, total_rate).value_or(Duration::max()) >= estimate_startup_time(circuit);
+    const bool is_useful =
+        is_stalled ||
+        compute_transmission_time(demand.waiting_push_bytes, total_rate).value_or(Duration::max()) >=
+            estimate_startup_time(circuit);
     if (is_useful) total_rate.bits_per_second += circuit.shares.downlink.bits_per_second;
     CircuitRequest request{.circuit = circuit.id,
                            .number = circuit.number,

@@ -87,7 +87,9 @@ class PeerLink {
   void set_shares(std::optional<BitRate> downlink, std::optional<BitRate> uplink);
   bool has_send_share() const { return send_share_ != BitRate{}; }
   const PathSample* find_latest_sample() const;
-  Duration get_minimum_round_trip_time() const { return connection_ ? connection_->get_minimum_round_trip_time() : 0s; }
+  Duration get_minimum_round_trip_time() const {
+    return connection_ ? connection_->get_minimum_round_trip_time() : 0s;
+  }
   void request_measurement();  // Makes the peer report at once.
   bool can_carry_relayed_contacts() const { return is_heard() && !relay_path_ && accepts_relayed_contacts_; }
   bool has_outstanding_bundles() const {
