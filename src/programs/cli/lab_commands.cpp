@@ -134,10 +134,10 @@ ExitStatus run_demo(const LabOptions& options, const GlobalOptions& global) {
   Scenario scenario = generate_scenario({.seed = options.seed.value_or(1),
                                          .duration = 55s,
                                          .bandwidth_scale = 0.05,
-                                         .push_load = 2.5,
-                                         .pull_load = 0.4,
-                                         .file_size_scale = 0.25,
-                                         .submission_fraction = 0.4,
+                                         .push_load = 1.5,
+                                         .pull_load = 0.1,
+                                         .file_size_scale = 0.5,
+                                         .submission_fraction = 0.6,
                                          .fault_count = 1,
                                          .crosslinks = CrosslinkTopology::kRing});
   scenario.drain = 2s;

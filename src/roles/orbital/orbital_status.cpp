@@ -16,8 +16,8 @@ std::string describe_routes(const CustodyAgent& agent, NodeId station) {
   });
   if (route == routes.end())
     return pass_holder == kNoNode ? "" : " in the pass of " + context.get_name(pass_holder);
-  const std::string text = fmt::format("{} in the pass of {}", pass_holder == kNoNode ? ", also" : "",
-                                       context.get_name(route->hops.back()));
+  std::string text = fmt::format("{} in the pass of {}", pass_holder == kNoNode ? ", also" : "",
+                                 context.get_name(route->hops.back()));
   if (route->hops.size() == 1) return text;
   return fmt::format("{}, {} hops away through {}", text, route->hops.size(),
                      context.get_name(route->hops.front()));
