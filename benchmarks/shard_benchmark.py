@@ -2,6 +2,7 @@
 """Measures puts, recompression, decoding in orbit and backhaul bytes of shards. See docs/benchmarks.md."""
 
 import argparse
+import filecmp
 import json
 import os
 import subprocess
@@ -9,11 +10,11 @@ import tempfile
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from node_processes import OBT, ApiConnection, start_lab_cluster
+from node_processes import OBT, ApiConnection, read_cpu_seconds, read_memory_mebibytes, start_lab_cluster
 from scenario_files import TRANSFER_HEADER, format_node, write_contacts, write_lines
 
 BINARY = Path(os.environ.get("OBT_BINARY", OBT))
@@ -105,13 +106,55 @@ def measure_backhaul() -> None:
     print(f"backhaul bytes for each distinct byte: {sent_bytes / len(names) / size_bytes:.2f}")
 
 
+def find_node_process(node: str) -> int:
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with suppress(OSError):
+            if {"serve", node, os.environ["OBT_CLUSTER"]} <= set(
+                path.read_text(errors="replace").split("\0")
+            ):
+                return int(path.parent.name)
+    raise LookupError(f"no process serves {node}")
+
+
+def measure_format(path: Path) -> None:
+    """The shard's name is the file's extensions, so `new.jsonl.gz` replaces an earlier `old.jsonl.gz`."""
+    gateway, satellite = find_node_process(GATEWAY), find_node_process("sat-01")
+    name, size_bytes = "shard" + "".join(path.suffixes), path.stat().st_size
+    gateway_start_s = read_cpu_seconds(gateway)
+    put_bytes = run_json(GATEWAY, "put", str(path), name)["payload_bytes"]
+    while list(Path(os.environ["OBT_CLUSTER"]).parent.glob("archive/shards/jobs/*")):
+        time.sleep(0.2)
+    gateway_s = read_cpu_seconds(gateway) - gateway_start_s
+    start_time, satellite_start_s = time.monotonic(), read_cpu_seconds(satellite)
+    transfer = run_json("sat-01", "pull", name, "--stream", "shards", "--wait")
+    pull_s, satellite_s = time.monotonic() - start_time, read_cpu_seconds(satellite) - satellite_start_s
+    if not filecmp.cmp(path, transfer["path"], shallow=False):
+        raise RuntimeError(f"{transfer['path']} differs from {path}")
+    payload_bytes = transfer["payload_bytes"]
+    print(
+        f"{path.name}: ratio {size_bytes / put_bytes:.2f} after put,",
+        f"{size_bytes / payload_bytes:.3f} pulled;",
+        f"gateway {size_bytes / gateway_s / 1e6:.2f} MB/s a core;",
+        f"orbit {8e-6 * payload_bytes / satellite_s:.1f} Mbit/s a core; pull {pull_s:.1f} s;",
+        "peak MiB {:.0f} and {:.0f}".format(
+            *(read_memory_mebibytes(node, "VmHWM") for node in (gateway, satellite))
+        ),
+        flush=True,
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("case", choices=["put", "pull", "backhaul"])
+    parser.add_argument("case", choices=["put", "pull", "backhaul", "formats"])
+    parser.add_argument("files", nargs="*", type=Path, help="The shards, for formats")
     parser.add_argument("--prose", type=Path, help="At least 40 MB of text, for put and pull")
     arguments = parser.parse_args()
     if arguments.case == "backhaul":
         measure_backhaul()
+    elif arguments.case == "formats":
+        with start_cluster(["sat-01"], uplink_mbps=400):
+            for path in arguments.files:
+                measure_format(path)
     elif arguments.prose:
         measure_text(arguments.prose.read_bytes(), is_put_only=arguments.case == "put")
     else:

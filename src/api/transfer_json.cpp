@@ -55,7 +55,7 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
     transfer.add_field("compression_ratio",
                        std::round(1000.0 * content->size_bytes / content->payload_bytes) / 1000);
   if (content && content->base) {
-    if (!is_pulled_base(content->base->sequence))
+    if (content->base->sequence > 0 && !is_pulled_base(content->base->sequence))
       transfer.add_field("base_sequence", content->base->sequence);
     if (!content->base_origin.empty() && token.covers_stream(get_access_name(content->base_origin)))
       transfer.add_field("base_object", content->base_origin);

@@ -8,7 +8,7 @@
 namespace obt {
 namespace {
 
-enum Selector { kShard, kStreams, kRun, kBody, kSelectorCount };
+enum Selector { kShard, kStreams, kRun, kBody, kDelta, kSelectorCount };
 
 constexpr std::size_t kSeedBytes = 12 * kKibibyte;
 
@@ -23,12 +23,35 @@ struct PlainRun {
 
 ScannedBlock scan_block(ByteView file) { return StreamScanner(create_memory_source(file)).read_block(); }
 
+const Bytes& get_base() {
+  static const Bytes base = write_zstd_stream(create_documents(6000), {{ZSTD_c_windowLog, 10}});
+  return base;
+}
+
+void read_base(std::uint64_t offset, MutableByteView bytes) {
+  Decoder base(get_base());
+  base.read_raw(offset);
+  std::ranges::copy(base.read_raw(bytes.size()), bytes.begin());
+}
+
+// Its second and third blocks begin within the stream.
+Bytes create_seed_delta() {
+  StreamScanner scanner(create_memory_source(get_base()), /*text_bytes=*/1000);
+  scanner.read_block();
+  BaseBlocks bases;
+  while (bases.size() < 2) {
+    const ScannedBlock block = scanner.read_block();
+    bases.push_back(std::make_shared<BaseBlock>(block, scanner.peek_next_byte()));
+  }
+  return encode_text_delta(as_bytes(create_documents(3000)), bases);
+}
+
 // Whatever the shard is, its body decodes to it.
 void check_shard(ByteView file) {
   ScannedBlock block = scan_block(file);
   Bytes decoded(block.bytes.size());
   try {
-    decode_unwrapped_body(encode_unwrapped_body(std::move(block.segments)), decoded);
+    decode_unwrapped_body(encode_unwrapped_body(std::move(block.segments)), read_base, decoded);
   } catch (const Error&) {
     OBT_CHECK(false);
   }
@@ -68,7 +91,7 @@ std::vector<Bytes> create_seed_inputs() {
     files.emplace_back(file.begin(),
                        file.begin() + (name == std::string("images.tar") ? kSeedBytes : kSeedBytes / 2));
   }
-  std::vector<Bytes> inputs;
+  std::vector<Bytes> inputs = {prepend_selector(kDelta, create_seed_delta())};
   for (const Bytes& file : files) {
     inputs.push_back(prepend_selector(kShard, file));
     inputs.push_back(prepend_selector(kStreams, file));
@@ -90,7 +113,8 @@ void run_fuzz_input(ByteView input) {
   if (selector == kShard && !input.empty()) check_shard(input);
   if (selector == kStreams && !input.empty()) check_streams(input);
   if (selector == kRun) rewrite_run(decode_value<PlainRun>(input));
-  if (selector == kBody) decode_unwrapped_body(input, output);
+  if (selector == kBody) decode_unwrapped_body(input, read_base, output);
+  if (selector == kDelta) decode_text_delta(input, read_base);
 }
 
 }  // namespace obt

@@ -4,8 +4,7 @@
 
 #include <stop_token>
 
-#include "archive/object_store/object_store.h"
-#include "format/manifest/manifest.h"
+#include "archive/shards/shard_records.h"
 
 namespace obt {
 
@@ -16,13 +15,15 @@ struct RecompressionJob {
   auto operator<=>(const RecompressionJob&) const = default;
 };
 
-void request_recompression(ObjectStore& store, const Content& content);  // Unless it cannot gain.
+// Unless it cannot gain. `entry` is not yet committed, and the job codes a delta against what it replaces.
+void request_recompression(ObjectStore& store, const ShardEntry& entry);
 bool has_recompression_job(ObjectStore& store, const Content& content);
 std::set<RecompressionJob> list_recompression_jobs(ObjectStore& store);
 // Stores a smaller payload if there is one, and removes the job. Throws kUnavailable after a stop request.
 void run_recompression_job(ObjectStore& store, const RecompressionJob& job, int thread_count,
                            const std::stop_token& stop_token = {});
-// The same file with the smallest payload that the store has recorded for it.
+// The same file with the smallest payload that the store has recorded for it, and any delta as its
+// alternative.
 Content find_recompressed_content(ObjectStore& store, const Content& content);
 // That result if a node with node_version decodes it, and its payload exists and is not being collected.
 // Otherwise `content`.

@@ -121,6 +121,12 @@ inline std::string format_recompressed_key(const Sha256Digest& sha256) {
   return join_key(kShardRecompressedKey, format_hex(sha256));
 }
 
+// The content that a put has replaced. It stays in the store until the new content's job has coded a delta.
+inline constexpr std::string_view kPredecessorSuffix = ".predecessor";
+inline std::string format_predecessor_key(const Sha256Digest& sha256) {
+  return fmt::format("{}/{}{}", kShardJobsKey, format_hex(sha256), kPredecessorSuffix);
+}
+
 inline std::string format_checkpoint_key(const Sha256Digest& sha256) {
   return join_key(kShardCheckpointsKey, format_hex(sha256));
 }

@@ -32,6 +32,7 @@ class ShardScanner {
     mark_versions();
     mark_names();
     mark_checkpoints();
+    mark_predecessors();
     mark_derived_payloads();
     mark_locations();
     mark_unlocated_objects();
@@ -167,6 +168,19 @@ class ShardScanner {
     }
   }
 
+  void mark_predecessors() {
+    for (const std::string& name : store_.list_children(kShardJobsKey)) {
+      if (!name.ends_with(kPredecessorSuffix)) continue;
+      const std::string key = join_key(kShardJobsKey, name);
+      const std::string digest = name.substr(0, kDigestDigitCount);
+      if (!file_names_.contains(digest) && !written_keys_.contains(join_key(kShardRecompressedKey, digest))) {
+        scan_.unused_keys.insert(key);
+      } else if (const auto predecessor = load_intact_record<ShardEntry>(store_, key)) {
+        usage_.payload_digests.insert(predecessor->content.payload_sha256);
+      }
+    }
+  }
+
   // A delta is kept while both of its checkpoints are.
   void mark_derived_payloads() {
     mark_content_records(kShardDeltasKey, delta_names_, [&](const std::string& name) {
@@ -187,8 +201,11 @@ class ShardScanner {
         scan_.unused_keys.insert(join_key(parent_key, name));
       }
     }
-    for (const auto& [name, content] : load_records<Content>(store_, parent_key, used_names))
+    for (const auto& [name, content] : load_records<Content>(store_, parent_key, used_names)) {
       usage_.payload_digests.insert(content.payload_sha256);
+      for (const PayloadVariant& variant : content.alternatives)
+        usage_.payload_digests.insert(variant.payload_sha256);
+    }
   }
 
   // A used payload keeps its highest complete copy that no other collector may delete, and those above it.

@@ -68,7 +68,7 @@ void store_derived_records(ObjectStore& store, ShardEntry& entry, EncodedShard e
   if (content.can_be_base) store_checkpoint(store, {content, std::move(encoded.file.index)});
   if (encoded.is_zstd_stream || content.may_be_unwrapped ||
       encoded.file.zstd_body_bytes > kMinimumRecompressibleFraction * content.payload_bytes)
-    request_recompression(store, content);
+    request_recompression(store, entry);
 }
 
 Content store_shard(ObjectStore& store, const ShardUpload& upload, const ShardEncoder& encoder,

@@ -36,16 +36,26 @@ constexpr bool is_final(TransferState state) { return state >= TransferState::kV
 std::string_view to_string(TransferState state);
 std::string_view to_string(Direction direction);
 
-// Another kBlocks payload of a content's file. The members are those of Content.
+struct PayloadCoding {
+  Compression compression = Compression::kNone;
+  std::uint64_t verbatim_bytes = 0;
+  PayloadVersion payload_version = 0;
+
+  bool operator==(const PayloadCoding&) const = default;
+  OBT_FIELDS(compression, verbatim_bytes, payload_version)
+};
+
+// Another payload of a content's file. The members are those of Content.
 struct PayloadVariant {
   std::uint64_t payload_bytes = 0;
   Sha256Digest payload_sha256{};
   std::optional<BaseFile> base;
   std::string base_origin;
+  std::optional<PayloadCoding> coding;  // Absent: the content's. A node of payload version 0 gets no other.
   Bytes unknown_fields;
 
   bool operator==(const PayloadVariant&) const = default;
-  OBT_FIELDS(payload_bytes, payload_sha256, base, base_origin)
+  OBT_FIELDS(payload_bytes, payload_sha256, base, base_origin, coding)
 };
 
 // The file, and the payload that carries it. They differ only under compression.

@@ -247,6 +247,31 @@ TEST_P(ShardCollectionTest, KeepsARecompressedPayloadAsLongAsItsShard) {
     EXPECT_THAT(store->list_children(key), IsEmpty()) << key;
 }
 
+TEST_P(ShardCollectionTest, KeepsAReplacedShardOnlyUntilItsDeltaIsCoded) {
+  std::string text;
+  while (text.size() < 300'000) text += fmt::format("token {}\n", random.draw_integer(0, 50'000));
+  const Content base = put_bytes("text", as_bytes(text));
+  const Content content = put_bytes("text", as_bytes("revised " + text));
+  run_passes();
+  EXPECT_EQ(count_payloads(), 2);
+  run_recompression_job(*store, {content.sha256, content.size_bytes}, /*thread_count=*/0);
+  run_passes();
+  EXPECT_THAT(list_location_keys(*store, base.payload_sha256), IsEmpty());
+  EXPECT_EQ(count_payloads(), 3);
+
+  EXPECT_THAT(find_shard(*store, "text", /*node_version=*/0).value().alternatives, IsEmpty());
+  const PayloadVariant delta = find_shard(*store, "text").value().alternatives.at(0);
+  EXPECT_EQ(delta.base.value().sha256, base.sha256);
+  EXPECT_LT(delta.payload_bytes, 200);
+
+  put_bytes("text", as_bytes("revised again " + text));  // Its job does not run.
+  delete_shard("text");
+  run_passes();
+  EXPECT_THAT(store->list_children(kShardDataKey), IsEmpty());
+  EXPECT_THAT(store->list_children(kShardJobsKey),
+              testing::Each(testing::Not(testing::EndsWith(".predecessor"))));
+}
+
 TEST_P(ShardCollectionTest, PullKeepsAnInlinePayloadWhoseNameIsReplacedOrDeleted) {
   const auto put_inline = [this](const std::string& object, ByteView bytes) {
     return put_shard(*store, {.object = object, .source = create_memory_source(bytes), .may_inline = true});

@@ -32,10 +32,10 @@ Bytes create_large_checkpoint(int step) {
 std::set<BlockMethod> check_stored_payload(const Path& name, const Bytes& file, const Bytes& base,
                                            EncoderOptions options = {}) {
   if (std::getenv("OBT_WRITE_FIXTURES") && !std::filesystem::exists(kFixtureDirectory / name)) {
-    if (!base.empty()) options.base = create_memory_base(base);
     const bool is_unwrapped = options.other_method == BlockMethod::kUnwrapped;
-    std::ofstream(kFixtureDirectory / name)
-        << as_text((is_unwrapped ? unwrap_in_memory(file) : encode_in_memory(file, options)).bytes);
+    if (!base.empty() && !is_unwrapped) options.base = create_memory_base(base);
+    std::ofstream(kFixtureDirectory / name) << as_text(
+        (is_unwrapped ? encode_delta_in_memory(file, base) : encode_in_memory(file, options)).bytes);
   }
   const Bytes payload = read_fixture(name);
   EXPECT_TRUE(decode_in_memory({payload, {file.size()}}, base) == file) << name;
@@ -56,6 +56,8 @@ TEST(PayloadFormatTest, DecodesStoredPayloadsOfEveryMethod) {
       check_stored_payload("low-rank.payload", create_large_checkpoint(1), create_large_checkpoint(0)));
   methods.merge(
       check_stored_payload("unwrapped.payload", pack_fixture("shards"), {}, {BlockMethod::kUnwrapped}));
+  check_stored_payload("unwrapped-delta.payload", read_fixture("shards/snappy.parquet"),
+                       read_fixture("shards/zstd.parquet"), {BlockMethod::kUnwrapped});
   EXPECT_THAT(methods, testing::SizeIs(static_cast<int>(BlockMethod::kMaximum) + 1));
 }
 

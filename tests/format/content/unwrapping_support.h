@@ -38,6 +38,20 @@ inline std::string create_documents(std::size_t size_bytes) {
   return text;
 }
 
+// Replaces every 20th document.
+inline std::string revise_documents(std::size_t size_bytes) {
+  std::string text;
+  for (std::uint64_t seed = 1; text.size() < size_bytes; ++seed)
+    text += create_document(seed % 20 == 0 ? ~seed : seed);
+  return text;
+}
+
+inline MemoryPayload encode_delta_in_memory(ByteView file, ByteView base,
+                                            std::size_t block_text_bytes = kUnwrappedTextBytes) {
+  BaseSelector selector([&] { return create_memory_source(base); }, block_text_bytes);
+  return unwrap_in_memory(file, {.block_text_bytes = block_text_bytes, .base = &selector});
+}
+
 // As a program writes it that does not know the size in advance.
 inline Bytes write_zstd_stream(std::string_view text, const std::map<ZSTD_cParameter, int>& parameters = {}) {
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);

@@ -82,6 +82,45 @@ TEST_P(UnwrappedShardTest, RestoresCorruptAndTruncatedFiles) {
   }
 }
 
+TEST_P(UnwrappedShardTest, ServesAsTheBaseOfAnotherFormat) {
+  const Bytes base = read_shard(GetParam());
+  const Bytes file = read_shard("zlib-ng.gz");
+  for (const std::size_t block_text_bytes : {kUnwrappedTextBytes, std::size_t{20'000}}) {
+    const MemoryPayload delta = encode_delta_in_memory(file, base, block_text_bytes);
+    EXPECT_TRUE(delta.file.uses_base);
+    EXPECT_LT(delta.bytes.size(), unwrap_in_memory(file).bytes.size());
+    EXPECT_TRUE(decode_in_memory(delta, base) == file);
+  }
+}
+
+TEST(UnwrappingTest, CodesARevisionAgainstBlocksWithinTheBasesStream) {
+  constexpr std::size_t kTextBytes = 1200 * kKibibyte;
+  const std::map<ZSTD_cParameter, int> parameters = {{ZSTD_c_windowLog, 19}};
+  const Bytes base = write_zstd_stream(create_documents(kTextBytes), parameters);
+  // The revision lacks its beginning, so no block is aligned with one of the base.
+  const Bytes file = write_zstd_stream(revise_documents(kTextBytes).substr(600 * kKibibyte), parameters);
+  const MemoryPayload delta = encode_delta_in_memory(file, base, 384 * kKibibyte);
+  EXPECT_TRUE(decode_in_memory(delta, base) == file);
+  EXPECT_THROW(decode_in_memory(delta), Error);
+  EXPECT_LT(encode_delta_in_memory(file, base).bytes.size(), file.size() / 10);
+}
+
+TEST(UnwrappingTest, CopiesImagesFromTheBase) {
+  const Bytes base = read_shard("images.tar");
+  const Bytes file(base.begin() + 100, base.end());
+  const MemoryPayload delta = encode_delta_in_memory(file, base);
+  EXPECT_LT(delta.bytes.size(), 500);
+  EXPECT_TRUE(decode_in_memory(delta, base) == file);
+}
+
+TEST(UnwrappingTest, ReportsAChangedBaseAsMissing) {
+  Bytes base = read_shard("zlib.gz");
+  const MemoryPayload delta = encode_delta_in_memory(read_shard("gnu.gz"), base);
+  base[5000] ^= 1;
+  EXPECT_THAT([&] { decode_in_memory(delta, base); },
+              testing::Throws<Error>(testing::Property(&Error::get_code, ErrorCode::kNotFound)));
+}
+
 TEST(UnwrappingTest, FallsBackOnlyForTheCorruptMember) {
   const Bytes member = read_shard("zlib.gz");
   Bytes file = member;

@@ -132,6 +132,10 @@ void write_deflate_value(std::uint32_t value, int mantissa_bits, std::span<const
   output.write_bits(get_low_bits(value, extra_bits), extra_bits);
 }
 
+int count_state_bits(ByteView state) {
+  return state.empty() ? 0 : static_cast<int>(std::bit_width(state.front() | 1U)) - 1;
+}
+
 class DeflateParser : public LzParser {
  public:
   DeflateParser() : LzParser(LzFormat::kDeflate, kDeflateWindowBytes) {}
@@ -142,6 +146,8 @@ class DeflateParser : public LzParser {
     if (first_bit_ == 0 || input.empty()) return {};
     return {static_cast<std::uint8_t>(get_low_bits(input.front(), first_bit_) | 1 << first_bit_)};
   }
+
+  void decode_state(ByteView state) override { first_bit_ = count_state_bits(state); }
 
   ParsedBlock parse_block(ByteView bytes) override {
     BitReader input(bytes);
@@ -211,8 +217,7 @@ std::unique_ptr<LzParser> create_deflate_parser() { return std::make_unique<Defl
 
 Bytes write_deflate_run(const LzRun& run) {
   BitWriter output;
-  if (const Bytes& state = run.layout.initial_state; !state.empty())
-    copy_bits(BitReader(state), std::bit_width(state.front() | 1U) - 1, output);
+  copy_bits(BitReader(run.layout.initial_state), count_state_bits(run.layout.initial_state), output);
   for (const LzBlockView& block : list_block_views(run)) {
     BitReader input(block.header);
     const DeflateHeader header = read_deflate_header(input, output.get_bit_count() % 8);

@@ -4,6 +4,12 @@
 
 namespace obt {
 
+void LzParser::resume_stream(ByteView initial_state, ByteView window) {
+  decode_state(initial_state);
+  text_.assign(window.begin(), window.end());
+  text_end_ = text_.size();
+}
+
 ParsedRun LzParser::parse_run(ByteView input, const RunLimits& limits) {
   ParsedRun parsed{
       {.layout = {format_, window_bytes_, encode_state(input)}, .stream_offset = stream_offset_}};

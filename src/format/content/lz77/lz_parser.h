@@ -25,6 +25,8 @@ class LzParser {
  public:
   virtual ~LzParser() = default;
 
+  // Starts a new parser at a run with this initial_state. `window` is the end of the text before that run.
+  void resume_stream(ByteView initial_state, ByteView window);
   // `input` starts after the input_bytes of the previous run.
   ParsedRun parse_run(ByteView input, const RunLimits& limits);
   bool has_ended() const { return has_ended_; }  // With the last block, or before an invalid one.
@@ -39,6 +41,7 @@ class LzParser {
   LzParser(LzFormat format, std::uint32_t window_bytes) : format_(format), window_bytes_(window_bytes) {}
 
   virtual Bytes encode_state(ByteView input) const = 0;
+  virtual void decode_state(ByteView state) = 0;
   // Appends the block's text. These three throw kMalformedData.
   virtual ParsedBlock parse_block(ByteView input) = 0;
   void append_literals(ByteView bytes);

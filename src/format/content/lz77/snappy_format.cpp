@@ -27,6 +27,7 @@ class SnappyParser : public LzParser {
 
  private:
   Bytes encode_state(ByteView /*input*/) const override { return {}; }
+  void decode_state(ByteView /*state*/) override {}
 
   ParsedBlock parse_block(ByteView bytes) override {
     const std::size_t text_bytes = std::min<std::uint64_t>(remaining_bytes_, kSnappyFragmentBytes);

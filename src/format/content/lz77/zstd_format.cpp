@@ -68,6 +68,15 @@ struct ZstdTables {
   OBT_FIELDS(huffman, fields)
 };
 
+struct ZstdState {
+  ZstdTables tables;
+  std::uint32_t last_distance = 1;
+  std::uint32_t second_distance = 4;
+  std::uint32_t third_distance = 8;
+
+  OBT_FIELDS(tables, last_distance, second_distance, third_distance)
+};
+
 struct ZstdBlockHeader {
   bool is_last = false;
   std::uint32_t type = kRawSection;
@@ -207,7 +216,8 @@ class ZstdParser : public LzParser {
   explicit ZstdParser(std::uint32_t window_bytes) : LzParser(LzFormat::kZstd, window_bytes) {}
 
  private:
-  Bytes encode_state(ByteView /*input*/) const override { return encode_value(tables_); }
+  Bytes encode_state(ByteView /*input*/) const override { return encode_value(state_); }
+  void decode_state(ByteView state) override { state_ = decode_value<ZstdState>(state); }
 
   ParsedBlock parse_block(ByteView bytes) override {
     Decoder input(bytes);
@@ -224,12 +234,12 @@ class ZstdParser : public LzParser {
 
   void parse_sections(ByteView body, Bytes& headers) {
     Decoder input(body);
-    const LiteralsHeader literals_header = read_literals_header(input, tables_);
+    const LiteralsHeader literals_header = read_literals_header(input, state_.tables);
     append_view(headers, get_consumed_bytes(body, input));
     const Bytes literals =
-        decode_literals(literals_header, input.read_raw(literals_header.body_bytes), tables_);
+        decode_literals(literals_header, input.read_raw(literals_header.body_bytes), state_.tables);
     const ByteView section = input.get_remaining();
-    const SequencesHeader sequences = read_sequences_header(input, tables_);
+    const SequencesHeader sequences = read_sequences_header(input, state_.tables);
     append_view(headers, get_consumed_bytes(section, input));
     Decoder unread_literals(literals);
     if (sequences.count > 0)
@@ -263,16 +273,16 @@ class ZstdParser : public LzParser {
   // RFC 8878, 3.1.1.5.
   std::uint32_t resolve_distance(std::uint32_t offset_value, std::uint32_t literal_count) {
     const std::uint32_t index = offset_value - 1 + (literal_count == 0);
-    const std::uint32_t distance = offset_value > kRepeatCodeCount ? offset_value - kRepeatCodeCount
-                                   : index < kRepeatCodeCount      ? recent_distances_[index]
-                                                                   : recent_distances_[0] - 1;
-    if (index > 1) recent_distances_[2] = recent_distances_[1];
-    if (index > 0) recent_distances_[1] = recent_distances_[0];
-    return recent_distances_[0] = distance;
+    auto& [tables, last, second, third] = state_;
+    const std::uint32_t distance = offset_value > kRepeatCodeCount
+                                       ? offset_value - kRepeatCodeCount
+                                       : std::array{last, second, third, last - 1}[index];
+    if (index > 1) third = second;
+    if (index > 0) second = last;
+    return last = distance;
   }
 
-  ZstdTables tables_;
-  std::array<std::uint32_t, kRepeatCodeCount> recent_distances_{1, 4, 8};
+  ZstdState state_;
 };
 
 Bytes encode_sequences(const std::vector<FseTable>& tables, const LzBlockView& block) {
@@ -332,7 +342,7 @@ std::unique_ptr<LzParser> create_zstd_parser(std::uint32_t window_bytes) {
 }
 
 Bytes write_zstd_run(const LzRun& run) {
-  auto tables = decode_value<ZstdTables>(run.layout.initial_state);
+  ZstdTables tables = decode_value<ZstdState>(run.layout.initial_state).tables;
   Bytes output;
   for (const LzBlockView& block : list_block_views(run)) write_zstd_block(block, tables, output);
   return output;

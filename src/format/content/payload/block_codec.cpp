@@ -124,8 +124,9 @@ bool is_byte_method(BlockMethod method) {
   return method == BlockMethod::kZstd || method == BlockMethod::kBzip3 || method == BlockMethod::kUnwrapped;
 }
 
-void decompress_bytes(BlockMethod method, ByteView body, MutableByteView output) {
-  if (method == BlockMethod::kUnwrapped) return decode_unwrapped_body(body, output);
+void decompress_bytes(BlockMethod method, ByteView body, const BlockReferences& references,
+                      MutableByteView output) {
+  if (method == BlockMethod::kUnwrapped) return decode_unwrapped_body(body, references.read_base, output);
   method == BlockMethod::kZstd ? decompress_zstd(body, output) : decompress_bzip3(body, output);
 }
 
@@ -140,7 +141,7 @@ void decode_body(BlockMethod method, ByteView body, const BlockReferences& refer
     case BlockMethod::kBzip3:
     case BlockMethod::kUnwrapped: {
       const Buffer decoded = Buffer::allocate(output.get_block().size());
-      decompress_bytes(method, body, decoded.get_view());
+      decompress_bytes(method, body, references, decoded.get_view());
       return copy_whole_block(decoded.get_view(), output);
     }
     case BlockMethod::kFloats:
@@ -203,7 +204,7 @@ Buffer decode_block(const EncodedBlock& block, const BlockReferences& references
 void decode_block(const BlockHeader& header, ByteView body, const BlockReferences& references,
                   MutableByteView output) {
   if (is_byte_method(header.method)) {
-    decompress_bytes(header.method, body, output);
+    decompress_bytes(header.method, body, references, output);
   } else {
     auto tiles = DecodingOutput::store_in(output);
     decode_body(header.method, body, references, tiles);

@@ -9,6 +9,7 @@ namespace obt {
 struct BlockReferences {
   Buffer base;  // Has the size of the block.
   Buffer twin;
+  RangeReader read_base;  // For kUnwrapped, whose body names its ranges.
 };
 
 // The number of bytes at the start of a block's base that may_gain_from_base() needs.

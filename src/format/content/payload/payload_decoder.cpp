@@ -64,6 +64,16 @@ EncodedBlock read_referenced_block(const DecodingSources& sources, std::uint64_t
   return {block->header, read_payload_bytes(sources, offset + block->header_bytes, block->header.body_bytes)};
 }
 
+void read_base_range(const DecodingSources& sources, std::uint64_t offset, MutableByteView bytes) {
+  check_reference(offset, bytes.size(), sources.base_bytes);
+  try {
+    if (!bytes.empty()) sources.read_base(offset, bytes);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kMalformedData) throw;
+    throw Error(ErrorCode::kNotFound, "the base is truncated: {}", error.what());
+  }
+}
+
 // The parts of the base that some blocks use. Nearby parts share one read, which may be a request to S3.
 class BaseExtents {
  public:
@@ -91,12 +101,7 @@ class BaseExtents {
  private:
   static Buffer read_extent(const DecodingSources& sources, Range range) {
     Buffer extent = allocate_file_buffer(range.begin, range.size());
-    try {
-      sources.read_base(range.begin, extent.get_view());
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kMalformedData) throw;
-      throw Error(ErrorCode::kNotFound, "the base is truncated: {}", error.what());
-    }
+    read_base_range(sources, range.begin, extent.get_view());
     return extent;
   }
 
@@ -116,7 +121,8 @@ void decode_batch(std::span<const BlockView> blocks, const DecodingSources& sour
   const BaseExtents base(required_headers, sources);
   for (const BlockView& block : blocks) {
     attribute_to_payload([&] {
-      BlockReferences references{base.find_bytes(block.header)};
+      BlockReferences references{.base = base.find_bytes(block.header),
+                                 .read_base = std::bind_front(read_base_range, std::cref(sources))};
       if (uses_twin(block.header.method)) {
         const EncodedBlock& twin = twins.at(block.header.reference_offset);
         references.twin = decode_block(twin, {base.find_bytes(twin.header)});

@@ -36,6 +36,7 @@ class StreamScanner {
 
   bool is_at_end() { return input_.is_at_end(); }
   ScannedBlock read_block();  // Requires !is_at_end().
+  ByteView peek_next_byte() { return input_.peek_bytes(1); }
 
  private:
   bool is_block_full() const;

@@ -46,9 +46,10 @@ using BodySegment = std::variant<TextSegment, StoredSegment, RunSegment, JpegSeg
 
 struct CodedText {
   std::uint32_t size_bytes = 0;
-  Bytes body;  // The text itself if it has that size, and otherwise a bzip3 block.
+  Bytes body;             // The text itself if it has that size, and otherwise a bzip3 block.
+  bool is_delta = false;  // Of text_delta.h. The other members are then for that delta.
 
-  OBT_FIELDS(size_bytes, body)
+  OBT_FIELDS(size_bytes, body, is_delta)
 };
 
 struct UnwrappedBody {
@@ -122,13 +123,18 @@ BodySegment encode_other_segment(ByteView bytes) {
   return StoredSegment{{bytes.begin(), bytes.end()}};
 }
 
-CodedText encode_text(Bytes text) {
+CodedText encode_text(Bytes text, const BaseBlocks& bases) {
+  Bytes delta = bases.empty() ? Bytes() : encode_text_delta(text, bases);
+  // The zeros of the bases' windows cost almost nothing.
+  const bool is_delta = !delta.empty() && delta.size() <= kMaximumUnwrappedTextBytes &&
+                        delta.size() - std::ranges::count(delta, 0) < text.size();
+  if (is_delta) text = std::move(delta);
   const std::uint32_t size_bytes = text.size();
   std::optional<Bytes> body = text.empty() ? std::nullopt : compress_bzip3(text);
-  return {size_bytes, body && body->size() < size_bytes ? *std::move(body) : std::move(text)};
+  return {size_bytes, body && body->size() < size_bytes ? *std::move(body) : std::move(text), is_delta};
 }
 
-Bytes decode_text(CodedText coded) {
+Bytes decompress_text(CodedText coded) {
   if (coded.body.size() == coded.size_bytes) return std::move(coded.body);
   if (coded.size_bytes > kMaximumUnwrappedTextBytes || coded.body.size() > coded.size_bytes)
     throw Error(ErrorCode::kMalformedData, "a block's text has size_bytes={} body_bytes={}", coded.size_bytes,
@@ -182,28 +188,35 @@ class SegmentDecoder {
 
 }  // namespace
 
-Bytes encode_unwrapped_body(std::vector<ScannedSegment> segments) {
+Bytes encode_unwrapped_body(std::vector<ScannedSegment> segments, const BaseBlocks& bases) {
   UnwrappedBody body;
   Bytes text;
   PresetSelector presets;
   for (ScannedSegment& segment : segments) {
     std::optional<BodySegment> coded;
-    if (segment.run) coded = encode_run_segment(*segment.run, segment.bytes, presets);
-    if (segment.is_jpeg) coded = encode_jpeg_segment(segment.bytes);
+    if (segment.run) {
+      coded = encode_run_segment(*segment.run, segment.bytes, presets);
+    } else if (count_copyable_bytes(segment.bytes, bases) > segment.bytes.size() / 2) {
+      coded = TextSegment{static_cast<std::uint32_t>(segment.bytes.size())};
+    } else if (segment.is_jpeg) {
+      coded = encode_jpeg_segment(segment.bytes);
+    }
     if (!coded) segment.run.reset();
     body.segments.push_back(coded ? *std::move(coded) : encode_other_segment(segment.bytes));
     if (segment.run || std::holds_alternative<TextSegment>(body.segments.back()))
       text.insert(text.end(), segment.get_text().begin(), segment.get_text().end());
     segment.run.reset();
   }
-  body.text = encode_text(std::move(text));
+  body.text = encode_text(std::move(text), bases);
   return encode_value(body);
 }
 
-void decode_unwrapped_body(ByteView bytes, MutableByteView output) {
+void decode_unwrapped_body(ByteView bytes, const RangeReader& read_base, MutableByteView output) {
   auto body = decode_value<UnwrappedBody>(bytes);
   check_item_count(body.segments);
-  const Bytes text = decode_text(std::move(body.text));
+  const bool is_delta = body.text.is_delta;
+  Bytes text = decompress_text(std::move(body.text));
+  if (is_delta) text = decode_text_delta(text, read_base);
   SegmentDecoder decoder(text, output);
   for (BodySegment& segment : body.segments) std::visit(decoder, segment);
   if (decoder.count_missing_bytes() > 0)

@@ -12,15 +12,15 @@
 namespace obt {
 namespace {
 
-EncodedBlock encode_scanned_block(ScannedBlock block) {
+EncodedBlock encode_scanned_block(ScannedBlock block, const BaseBlocks& bases) {
   const ByteView bytes = block.bytes.get_view();
   const std::uint32_t size_bytes = bytes.size();
   EncodedBlock encoded{{BlockMethod::kUnwrapped, size_bytes, compute_crc32c(bytes)},
-                       encode_unwrapped_body(std::move(block.segments))};
+                       encode_unwrapped_body(std::move(block.segments), bases)};
   encoded.header.body_bytes = encoded.body.size();
   try {
     if (encoded.body.size() < size_bytes) {
-      verify_block(encoded, {}, bytes);
+      verify_block(encoded, {.read_base = create_base_block_reader(bases)}, bytes);
       return encoded;
     }
   } catch (const Error& error) {
@@ -50,10 +50,12 @@ EncodedFile encode_unwrapped_file(const ByteSource& source, const ByteSink& sink
       file.size_bytes += block.bytes.size();
       part_index.scan_file_bytes(block.bytes.get_view());
       IndexedPart states = hasher.hash_block(block.bytes.get_view());
+      BaseBlocks bases = options.base != nullptr ? options.base->select_blocks(block) : BaseBlocks();
+      file.uses_base |= !bases.empty();
       pending_blocks.push_back(
           {std::move(states),
            std::async(options.thread_count > 0 ? std::launch::async : std::launch::deferred,
-                      encode_scanned_block, std::move(block))});
+                      encode_scanned_block, std::move(block), std::move(bases))});
       continue;
     }
     const EncodedBlock block = pending_blocks.front().encoding.get();

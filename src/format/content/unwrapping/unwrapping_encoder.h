@@ -3,13 +3,14 @@
 #pragma once
 
 #include "format/content/payload/payload_encoder.h"
-#include "format/content/unwrapping/stream_scanner.h"
+#include "format/content/unwrapping/base_selector.h"
 
 namespace obt {
 
 struct UnwrappingOptions {
   int thread_count = 0;  // 0: only the caller's thread.
   std::size_t block_text_bytes = kUnwrappedTextBytes;
+  BaseSelector* base = nullptr;  // For a delta.
 };
 
 // Rethrows the exceptions of `source` and `sink`, which it calls on the caller's thread.

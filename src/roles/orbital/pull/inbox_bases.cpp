@@ -60,6 +60,11 @@ Content swap_payload(Content content, std::size_t index) {
   std::swap(content.payload_sha256, variant.payload_sha256);
   std::swap(content.base, variant.base);
   std::swap(content.base_origin, variant.base_origin);
+  if (std::optional<PayloadCoding>& coding = variant.coding) {
+    std::swap(content.compression, coding->compression);
+    std::swap(content.verbatim_bytes, coding->verbatim_bytes);
+    std::swap(content.payload_version, coding->payload_version);
+  }
   return content;
 }
 
