@@ -58,6 +58,7 @@ std::vector<RowChunk> list_chunks(const PlanTables& plan, std::uint32_t chunk_bi
 PlanDelta::TableChanges compute_table_changes(
     std::span<const Contact> rows, std::uint32_t chunk_bits,
     std::unordered_map<std::uint64_t, std::uint32_t>& base_indexes) {
+  if (base_indexes.empty()) return {encode_plan_rows(rows), {{static_cast<std::uint32_t>(rows.size())}}};
   std::vector<RowChunk> chunks;
   append_chunks(rows, chunk_bits, chunks);
   std::vector<Contact> new_rows;
@@ -101,6 +102,7 @@ PlanSummary summarize_plan(const ContactPlan& plan, std::size_t maximum_chunk_co
 }
 
 PlanDelta compute_plan_delta(const ContactPlan& plan, const PlanSummary& base_summary) {
+  validate_summary(base_summary);
   std::unordered_map<std::uint64_t, std::uint32_t> base_indexes;
   for (std::uint32_t index = 0; index < base_summary.chunk_hashes.size() / kChunkHashBytes; ++index)
     base_indexes.emplace(boost::endian::load_big_u64(&base_summary.chunk_hashes[index * kChunkHashBytes]),

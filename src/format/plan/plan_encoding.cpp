@@ -56,6 +56,7 @@ EncodedTable encode_table(std::uint64_t version, std::span<const Contact> rows) 
       encoded.rate_unit = std::gcd(encoded.rate_unit, rate.bits_per_second);
     }
   }
+  encoded.contacts.reserve(rows.size());
   const Duration time_unit(encoded.time_unit_ns);
   for (const Contact& contact : rows) {
     encoded.contacts.push_back({contact.node, contact.station, (contact.start - previous_start) / time_unit,

@@ -14,6 +14,8 @@ namespace {
 constexpr const char* kPlansKey = "plans";
 // A report that is further ahead is ignored, so that a faulty peer cannot exhaust the versions.
 constexpr std::uint64_t kMaximumVersionLead = 1'000'000 * kPlanVersionStep;
+// Another gateway sends only the changes, whereas the store has only the whole plan.
+constexpr Duration kGatewayDeltaTimeout = 5s;
 constexpr ProblemKind kPlanNotStored = {"plan_not_stored"};
 constexpr ProblemKind kPlanMissing = {"plan_missing"};
 constexpr ProblemKind kNodeNotInPlan = {"node_not_in_plan"};
@@ -150,7 +152,7 @@ void PlanIssuer::handle_reported_version(NodeId peer, std::uint64_t version) {
   }
   highest_reported_version_ = version;
   has_conflicting_report_ |= is_first_report;
-  synchronization_job_.schedule_attempt();
+  synchronization_timer_.arm_after(context_.is_gateway(peer) ? kGatewayDeltaTimeout : 0s);
 }
 
 // Copies the newer plan from the store to this node, or from this node to the store.

@@ -42,6 +42,7 @@ class PlanIssuer {
   // A peer that had not reported before that load has a higher version, so its plan may be the older one.
   bool has_conflicting_report_ = false;
   RetriedJob synchronization_job_;
+  Timer synchronization_timer_{context_.loop, [this] { synchronize_with_store(); }};
 };
 
 }  // namespace obt

@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::size_t kReservePartCount = 64;
 constexpr std::size_t kMaximumOrbitalPartsBytes = 2 * kMebibyte;  // Of the encoded parts of one reply.
-constexpr int kMaximumJobCountPerPeer = 2;                        // Its own part, and those that it forwards.
+constexpr int kMaximumRunningReplyCount = 2;                      // Each may copy the whole plan.
 
 // The rest holds relayed contacts and signatures.
 static_assert(kMaximumEncodedPlanBytes + 8 * kMebibyte <= kMaximumBundleBytes);
@@ -52,13 +52,31 @@ void PlanServer::handle_request(NodeId peer, const PlanRequest& request) {
     throw Error(ErrorCode::kMalformedData, "the plan request names {} nodes; the limit is {}",
                 request.summaries.size(), kMaximumRequestedPartCount);
   }
-  if (running_job_counts_[peer] == kMaximumJobCountPerPeer) return;
-  ++running_job_counts_[peer];
-  const auto job = std::make_shared<PlanReplyJob>(PlanReplyJob{context_, context_.plan, request});
+  const bool is_own_part = request.summaries.contains(peer);
+  const auto waiting = std::ranges::find_if(waiting_requests_, [&](const auto& entry) {
+    return entry.first == peer && entry.second.summaries.contains(peer) == is_own_part;
+  });
+  if (waiting != waiting_requests_.end()) {
+    waiting->second = request;
+  } else {
+    // An orbital node waits in a pass for a forwarded request.
+    waiting_requests_.emplace(is_own_part ? waiting_requests_.end() : waiting_requests_.begin(), peer,
+                              request);
+  }
+  start_next_reply();
+}
+
+void PlanServer::start_next_reply() {
+  if (waiting_requests_.empty() || running_reply_count_ == kMaximumRunningReplyCount) return;
+  const NodeId peer = waiting_requests_.front().first;
+  const auto job = std::make_shared<PlanReplyJob>(
+      PlanReplyJob{context_, context_.plan, std::move(waiting_requests_.front().second)});
+  waiting_requests_.pop_front();
+  ++running_reply_count_;
   const bool is_gateway = context_.is_gateway(peer);
-  const bool needs_own_part = request.summaries.contains(peer);
+  const bool needs_own_part = job->request.summaries.contains(peer);
   for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
-    if (!is_gateway && (needs_own_part || request.summaries.contains(node)))
+    if (!is_gateway && (needs_own_part || job->request.summaries.contains(node)))
       job->orbital_nodes.push_back(node);
   }
   context_.loop.submit_work(
@@ -75,7 +93,8 @@ void PlanServer::handle_request(NodeId peer, const PlanRequest& request) {
         job->encoded_reply = Buffer::copy_from(encode_tagged(job->reply));
       },
       [this, job, peer](const std::optional<Error>& error) {
-        --running_job_counts_[peer];
+        --running_reply_count_;
+        start_next_reply();
         if (error) {
           ++agent_.context.counters.invalid_messages;
         } else {

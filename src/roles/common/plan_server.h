@@ -1,6 +1,8 @@
 // A gateway's answers to the plan requests of stations and other gateways.
 #pragma once
 
+#include <deque>
+
 #include "custody/ledger/custody_agent.h"
 #include "roles/common/plan_document.h"
 
@@ -30,11 +32,14 @@ class PlanServer {
   // WholePlan::signature_id, and the plan_version and plan_signature_id that the station had reported.
   using WholePlanOffer = std::tuple<std::uint64_t, std::uint64_t, std::optional<std::uint64_t>>;
 
+  void start_next_reply();
   bool update_whole_plan();  // Returns whether whole_plan_ is current.
 
   CustodyAgent& agent_;
   const NodeContext& context_ = agent_.context;
-  std::map<NodeId, int> running_job_counts_;  // By peer.
+  // At most two of each peer: one for its own part, and one that it forwards.
+  std::deque<std::pair<NodeId, PlanRequest>> waiting_requests_;
+  int running_reply_count_ = 0;
   WholePlan whole_plan_;
   bool is_signing_ = false;
   std::map<NodeId, WholePlanOffer> last_offers_;  // In the current contact.
