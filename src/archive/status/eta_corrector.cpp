@@ -7,6 +7,7 @@ namespace obt {
 namespace {
 
 constexpr std::size_t kCorrectionPassCount = 64;
+constexpr double kLowestExtrapolatedFraction = 0.1;
 
 }  // namespace
 
@@ -35,6 +36,16 @@ StationOutages EtaCorrector::list_station_outages() const {
   return outages;
 }
 
+double EtaCorrector::compute_reachable_fraction(std::span<const Pass> passes, BitRate Contact::*rate) const {
+  double total_bytes = 1;
+  double reachable_bytes = 0;
+  for (const Pass& pass : passes) {
+    total_bytes += compute_pass_bytes(pass, rate);
+    if (!unreachable_stations_.contains(pass.station)) reachable_bytes += compute_pass_bytes(pass, rate);
+  }
+  return reachable_bytes / total_bytes;
+}
+
 // The new ETA is the time at which the other stations have had the capacity that all had by the old one.
 void EtaCorrector::correct_status(TransferStatus& status, const NodeSummary* summary) const {
   if (unreachable_stations_.empty() || !status.eta || !status.content ||
@@ -45,8 +56,12 @@ void EtaCorrector::correct_status(TransferStatus& status, const NodeSummary* sum
   if (summary != nullptr && status.remote_update_time)
     estimate_time = std::min(estimate_time, summary->update_time);
   const auto rate = status.direction == Direction::kPush ? &Contact::downlink : &Contact::uplink;
+  // An admission counts on no relayed pass, so none can make up for a lost one.
+  const auto list_passes =
+      status.deadline_status == DeadlineStatus::kOnTrack ? list_upcoming_passes : list_reachable_passes;
   std::vector<Pass> passes =
-      list_reachable_passes(*context_.plan, status.orbital_node, estimate_time, kCorrectionPassCount);
+      list_passes(*context_.plan, status.orbital_node, estimate_time, kCorrectionPassCount);
+  const bool has_later_passes = passes.size() == kCorrectionPassCount;
   if (summary != nullptr) {
     const std::vector<NodeId>& omitted_stations = status.direction == Direction::kPush
                                                       ? summary->omitted_push_stations
@@ -70,6 +85,12 @@ void EtaCorrector::correct_status(TransferStatus& status, const NodeSummary* sum
       break;
     }
     lost_bytes -= size_bytes;
+  }
+  if (!status.eta && has_later_passes) {
+    // The passes beyond those that were examined are assumed to lose the same fraction.
+    if (const double fraction = compute_reachable_fraction(passes, rate);
+        fraction >= kLowestExtrapolatedFraction)
+      status.eta = estimate_time + from_seconds(to_seconds(reported_eta - estimate_time) / fraction);
   }
   if (status.deadline && (!status.eta || status.eta > status.deadline))
     status.deadline_status = DeadlineStatus::kInfeasible;

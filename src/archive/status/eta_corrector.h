@@ -5,6 +5,7 @@
 #include "archive/status/fleet_records.h"
 #include "archive/status/transfer_status.h"
 #include "custody/messaging/peer_table.h"
+#include "format/plan/pass.h"
 #include "transport/routing/scheduler.h"
 
 namespace obt {
@@ -20,6 +21,7 @@ class EtaCorrector {
 
  private:
   void update_stations();
+  double compute_reachable_fraction(std::span<const Pass> passes, BitRate Contact::*rate) const;
 
   const NodeContext& context_;
   const PeerTable& peers_;

@@ -464,6 +464,46 @@ TEST_P(SimulatedStatusTest, GatewaysEtaDoesNotCountOnAnUnreachableStation) {
   run_and_list_causes();
 }
 
+TEST_P(SimulatedStatusTest, GatewayExtrapolatesAnEtaThatSpansManyPasses) {
+  add_pass(kStation, 1s, 3s);
+  for (int index = 0; index < 400; ++index) {
+    scenario.plan.push_back(scenario.plan.front());
+    scenario.plan.back().station = index % 2 == 0 ? kStation : kOtherStation;
+    scenario.plan.back().start = 100s + 10s * index;
+    scenario.plan.back().end = 102s + 10s * index;
+  }
+  scenario.duration = 30s;
+  add_push(150 * kBytesPerSecond);
+  scenario.events = {{5s, EventAction::kKill, kOtherStation}};
+  std::vector<double> etas;
+  for (const Duration time : {4s, 28s})
+    checks[time] = [&] {
+      etas.push_back(to_seconds(get_first_status(kArchive).eta.value() - kSimulationEpoch));
+    };
+  run_and_list_causes();
+  EXPECT_NEAR(etas.at(1), 100 + 2 * (etas.at(0) - 100), 0.05 * etas.at(1));  // Half of the passes are lost.
+}
+
+TEST_P(SimulatedStatusTest, FullPassHistoryKeepsEachStationsLatestPasses) {
+  add_pass(kOtherStation, 1s, 2s);
+  for (int index = 0; index < 1100; ++index) {
+    scenario.plan.push_back(scenario.plan.front());
+    scenario.plan.back().station = kStation;
+    scenario.plan.back().start = 5s + 10ms * index;
+    scenario.plan.back().end = scenario.plan.back().start + 5ms;
+  }
+  scenario.duration = 25s;
+  add_push(1000);
+  checks[24s] = [this] {
+    const PassHistory& history = get_engine(kSatellite).get_pass_history();
+    EXPECT_EQ(history.get_records().size(), 1024U);
+    auto counts = history.count_recent_passes(kSimulationEpoch);
+    EXPECT_THAT(counts[kStation], testing::FieldsAre(32, 32));
+    EXPECT_THAT(counts[kOtherStation], testing::FieldsAre(1, 0));
+  };
+  run_and_list_causes();
+}
+
 TEST_P(SimulatedStatusTest, EtaDoesNotCountOnTheRestOfAPassWhoseStationHasDied) {
   add_pass(kStation, 10s, 100s);
   add_pass(kOtherStation, 120s, 160s);

@@ -7,13 +7,16 @@
 #include "base/config/text_values.h"
 #include "base/core/error.h"
 #include "base/core/interval_set.h"
+#include "base/core/parallel_jobs.h"
 #include "programs/planning/orbit/ephemeris.h"
 
 namespace obt {
 namespace {
 
 constexpr double kGrazingRadiusKilometres = 6378.137 + 80;  // The atmosphere blocks a lower line of sight.
-constexpr double kMaximumCrosslinkPairDayCount = 1e6;
+constexpr double kMaximumCrosslinkPairDayCount = 2e7;
+// Each satellite keeps its share of this many lines of sight. The shorter ones would find no free terminal.
+constexpr std::size_t kMaximumLineOfSightCount = 16'000'000;
 
 // `steps` counts the intervals between the samples of an Ephemeris.
 struct LineOfSight {
@@ -45,6 +48,28 @@ void add_lines_of_sight(std::span<const std::vector<StateVector>> orbits, NodeId
     }
     if (!line.steps.empty()) lines.push_back(line);
   }
+}
+
+// The longest first.
+std::vector<LineOfSight> list_lines_of_sight(std::span<const std::vector<StateVector>> orbits,
+                                             double maximum_range_kilometres) {
+  const auto get_rank = [](const LineOfSight& line) {
+    return std::pair(~line.steps.size(), line.longest_range_kilometres);
+  };
+  std::vector<std::vector<LineOfSight>> lines_by_peer(orbits.size());
+  run_parallel_jobs(orbits.size(), [&](std::size_t peer) {
+    std::vector<LineOfSight> lines;
+    for (NodeId node = 0; node < peer; ++node)
+      add_lines_of_sight(orbits, node, peer, maximum_range_kilometres, lines);
+    std::ranges::stable_sort(lines, {}, get_rank);
+    lines_by_peer[peer].assign(
+        lines.begin(), lines.begin() + std::min(lines.size(), kMaximumLineOfSightCount / orbits.size()));
+  });
+  std::vector<LineOfSight> lines;
+  for (std::vector<LineOfSight>& part : lines_by_peer)
+    std::ranges::move(std::exchange(part, {}), std::back_inserter(lines));
+  std::ranges::stable_sort(lines, {}, get_rank);
+  return lines;
 }
 
 std::vector<StateVector> sample_orbit(const Satellite& satellite, TimeInterval period,
@@ -95,15 +120,10 @@ CrosslinkSelection select_crosslinks(std::span<const Satellite> satellites, cons
   }
   CrosslinkSelection selection;
   std::vector<std::vector<StateVector>> orbits;
-  std::vector<LineOfSight> lines;
-  for (NodeId peer = 0; peer < satellites.size(); ++peer) {
-    orbits.push_back(sample_orbit(satellites[peer], options.period, selection.warnings));
-    for (NodeId node = 0; node < peer; ++node)
-      add_lines_of_sight(orbits, node, peer, options.maximum_range_kilometres, lines);
-  }
-  std::ranges::stable_sort(lines, {}, [](const LineOfSight& line) {
-    return std::pair(~line.steps.size(), line.longest_range_kilometres);
-  });
+  orbits.reserve(satellites.size());
+  for (const Satellite& satellite : satellites)
+    orbits.push_back(sample_orbit(satellite, options.period, selection.warnings));
+  const std::vector<LineOfSight> lines = list_lines_of_sight(orbits, options.maximum_range_kilometres);
 
   const auto get_time = [&](std::int64_t step) {
     return std::min(options.period.start + step * from_seconds(Ephemeris::kStepSeconds), options.period.end);

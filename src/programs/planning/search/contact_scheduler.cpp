@@ -36,6 +36,13 @@ double compute_step_budget(std::size_t pass_count) {
   return kStepsPerPass * kFullEffortPassCount * std::min(size, std::pow(size, kLargeProblemExponent));
 }
 
+// A replan starts from a good plan, and must be quick.
+double compute_sliced_work_factor(const SchedulingProblem& problem) {
+  if (problem.commitments.empty()) return kSlicedWorkFactor;
+  const Duration new_time = problem.period.end - problem.commitments.back().reservation.interval.end;
+  return std::max(1.0, kSlicedWorkFactor * to_seconds(new_time) / to_seconds(problem.period.get_duration()));
+}
+
 class ScheduleSearch {
  public:
   ScheduleSearch(const SchedulingProblem& problem, const SearchOptions& options)
@@ -110,7 +117,7 @@ class ScheduleSearch {
       Annealer annealer(model_, allocation, objective,
                         compute_split_mix(options_.seed + previous_stage, index));
       const double pass_fraction = 1.0 * allocation.get_assignments().size() / model_.passes.size();
-      run_round(annealer, previous_stage, kSlicedWorkFactor * step_budget_ * pass_fraction,
+      run_round(annealer, previous_stage, sliced_work_factor_ * step_budget_ * pass_fraction,
                 /*completed_stage_count=*/0);
       assignments[index].assign(allocation.get_assignments().begin(), allocation.get_assignments().end());
       for (const std::uint32_t push : annealer.get_own_pushes())
@@ -162,6 +169,7 @@ class ScheduleSearch {
   SearchModel model_;
   Allocation allocation_{model_};
   double step_budget_ = options_.effort * compute_step_budget(model_.passes.size());
+  double sliced_work_factor_ = compute_sliced_work_factor(problem_);
 };
 
 }  // namespace
