@@ -96,3 +96,31 @@ A gateway with a plan of 3,306 contacts, as predicted:
 SGP4 is sampled once a minute and interpolated with a cubic spline, so its cost does not grow with the stations. It matches
 Vallado's 158 near-Earth vectors within 0.009 mm. For 27 real element sets and four sites, 660 rises and sets were within
 0.073 s of Skyfield's, although we take UT1 as UTC.
+
+## Large fleets
+
+A day of 4,096 x 256 has 3.8 million passes in 16 million rows. `plan passes` refused it, and everything but the orbits ran on one core. At 1,024 x 128, formatting was
+about a third of `plan passes`, and `plan schedule` spent about 7 s outside its search, led by the grouping of rows in one map of all pairs.
+
+Reading, grouping, predicting and writing now run in sections. The search runs in 31 slices of time, whose borders move in each of 20 rounds. Partitions by node or by
+station were not built, because each contact joins the two. Waits are local in time, but a node's uplink total is not: every slice would fill the same deficit. So each
+slice assumes that all others make its change too. The slices are fixed, so a seed still gives one plan on any machine.
+
+The planner's prediction for 1,024 x 128 with four antennas each, one run each; the bound is 9.6 minutes:
+
+| | Wait | Uplink, GB | CPU seconds |
+|---|---|---|---|
+| One search | 10.97 | 82.9 | 46 |
+| Slices, the same number of steps (chosen for replans) | 11.18 | 82.5 | 29 |
+| Slices, four times the steps (chosen) | 10.73 | 84.1 | 93 |
+
+At 4,096 x 256 the wait is 10.6 minutes, against a bound of 7.5 and 59 for first come. The passes take 53 CPU seconds and the schedule 279, or 539 with rings.
+
+## Dead stations
+
+The planner saw a dead station only as missed passes among the fleet's newest 1,500, and booked 82% of a test's contacts there. Its state now makes it unavailable, from
+the lead time on: a contact that cannot be cancelled anyway survives a short outage. A failure probability of 1 was rejected, because free antenna time is booked even then.
+If no station is reachable, the gateway is the likelier fault, and none counts as dead. The history keeps each station's latest 32 passes, and omits its outages from the
+counts, so a repaired station is not punished for them.
+
+`--follow` runs the hook before the load, so the fleet never counts on a contact that is not booked. The price is that a planner which is killed between the two leaves bookings that no plan has.
