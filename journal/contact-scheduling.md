@@ -100,7 +100,7 @@ Vallado's 158 near-Earth vectors within 0.009 mm. For 27 real element sets and f
 ## Large fleets
 
 A day of 4,096 x 256 has 3.8 million passes in 16 million rows. `plan passes` refused it, and everything but the orbits ran on one core. At 1,024 x 128, formatting was
-about a third of `plan passes`, and `plan schedule` spent about 7 s outside its search, led by the grouping of rows in one map of all pairs.
+about a quarter of `plan passes`, and `plan schedule` spent about 7 s outside its search, led by the grouping of rows in one map of all pairs.
 
 Reading, grouping, predicting and writing now run in sections. The search runs in 31 slices of time, whose borders move in each of 20 rounds. Partitions by node or by
 station were not built, because each contact joins the two. Waits are local in time, but a node's uplink total is not: every slice would fill the same deficit. So each

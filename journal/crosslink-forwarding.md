@@ -146,8 +146,6 @@ Each part touches other files, except that 1 and 2 both add a few lines to `rela
 | 1. Repair on each hop | Keep a crosslink's datagrams for two round trips, and repeat those that its reports show as lost. Repeated datagrams arrive late, so check the reordering window and the delay samples. The goal is the bundle column above, less 6 points where a crosslink is the bottleneck. | `session/connection`, a new `relay/hop_repair` |
 | 2. Sharing of crosslinks | Only downlinks have an arbiter, so flows that cross on a ring compete by delay, whatever their claims. Let each relay arbitrate its outgoing crosslinks, and narrow the grants that pass through it. Then limit uplink rates too, which needs a frame from source to station. | `relay/circuit_table`, `pass_arbiter` |
 | 3. Several routes to one station | Two antennas of one station, and both directions of a ring. It needs one session for each route below `LinkLayer`, as faster links do. | `relay/route_table`, `source_circuits`, `threads/` |
-| 4. Plans | `--crosslinks` for `plan check` and `load`; the crosslink rows, and the passes within reach, in each satellite's signed part. 0.4.0 must keep getting today's encoding. | `format/plan/`, `roles/common/plan_*`, `cli/plan_file_commands` |
-| 5. ETAs and `advise` (after 4) | Add reachable passes to the expected graph, derated by the share that past grants gave. Admission may count them only after a holder has reserved the volume. | `transport/routing/`, `transfer_schedule` |
-| 6. The planner | `schedule` and `forecast` with crosslinks: a ring is one queue, so book against the ring's demand. | `programs/planning/`, `cli/plan_{schedule,forecast}_command` |
+| 4 to 6. Plans, ETAs and the planner | Done: see `plan-distribution.md` and `crosslink-routing.md`. | |
 | 7. Status | Relayed bytes in the holder's pass record, by source; crosslinks and routes in `/v1/links`, the metrics and the dashboard; a reason that names who has the grant; rings in `make demo`. | `archive/status/pass_*`, `api/` |
 | 8. Neighbors as caches for pulls | Needs bundles on a crosslink, which today carries none. | `roles/orbital/pull/`, a new neighbor client |
