@@ -66,6 +66,7 @@ def test_decommission_follows_the_id_and_not_the_name(cluster):
 
 
 def test_files_pass_through_a_station_whose_pins_exceed_its_lowered_limit(cluster, tmp_path):
+    cluster.publish_file("first")  # A file beside an empty log would mean a rolled-back store.
     occupant = write_random_file(cluster.store / "objects/sat-01/blocked/00000001/other")
     pinned = push_path(cluster, write_random_file(tmp_path / "large", 4_000_000), stream="blocked")
     wait_until(lambda: cluster.get_status(pinned).get("custody_bytes", 0) >= 4_000_000)
