@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kMinimumRepairTimeout = 2s;
 constexpr Duration kMaximumRepairTimeout = 2min;  // A machine restarts within this time.
+// A forwarding station is the only holder of its last fraction of a second, which is not worth a wait.
+constexpr Duration kSmallRepairTimeout = 1250ms;
+constexpr Duration kMaximumSmallRepairTime = 1s;
+constexpr int kSmallRepairsPerPass = 100;
 constexpr int kRepairTimeoutsPerPass = 4;
 constexpr int kTimeoutPerResendTime = 5;
 constexpr Duration kPartitionDetectionTime = 3s;
@@ -16,7 +20,9 @@ constexpr Duration kPartitionDetectionTime = 3s;
 }  // namespace
 
 // See journal/repair.md.
-Duration compute_repair_timeout(Duration pass_duration, Duration resend_time) {
+Duration compute_repair_timeout(Duration pass_duration, Duration resend_time, Duration stranded_time) {
+  if (resend_time + stranded_time <= std::min(kMaximumSmallRepairTime, pass_duration / kSmallRepairsPerPass))
+    return kSmallRepairTimeout;
   const Duration base_timeout = std::max(kMinimumRepairTimeout, pass_duration / kRepairTimeoutsPerPass);
   return std::min(kMaximumRepairTimeout, base_timeout + kTimeoutPerResendTime * resend_time);
 }
@@ -46,7 +52,7 @@ bool ClaimRevoker::is_repair_due(NodeId custodian, Duration ground_silence) cons
       *compute_transmission_time(bypass_.get_exclusive_bytes(custodian) - stranded_bytes, rate);
   const Duration silence =
       is_cut_off ? ground_silence : std::min(ground_silence, peers_.get_silence(custodian));
-  return silence >= compute_repair_timeout(estimate_pass_duration(context_, context_.self), resend_time);
+  return silence >= compute_repair_timeout(estimate_pass_duration(context_, context_.self), resend_time, *compute_transmission_time(stranded_bytes, rate));
 }
 
 // The reply has just updated the gateway's claims, so what the custodian has forwarded is not sent again.
