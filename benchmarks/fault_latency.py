@@ -49,7 +49,9 @@ def write_scenario(directory: Path, seed: int, target: str | None, fault: str | 
             start = pass_index * PASS_DURATION_S // 2 + 2 * node_index
             if start + PASS_DURATION_S > 0:
                 station = STATIONS[(node_index + pass_index) % len(STATIONS)]
-                windows.append(f"{node},{station},{max(start, 0)},{start + PASS_DURATION_S},{DOWNLINK_MBPS},2")
+                windows.append(
+                    f"{node},{station},{max(start, 0)},{start + PASS_DURATION_S},{DOWNLINK_MBPS},2"
+                )
         time_s = 1.0
         while time_s < DURATION_S:
             size_bytes = int(2 ** generator.uniform(10, 19))

@@ -2,7 +2,6 @@
 
 #include "format/content/payload/byte_codecs.h"
 #include "migration/deferred_deletions.h"
-#include "roles/station/push/survey_responder.h"
 
 namespace obt {
 
@@ -19,11 +18,13 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
               sources_.get_summaries()),
       command_log_(agent_.context.loop, agent_.context.random, agent_.context.problems, agent_.context.store,
                    *archive.get_object_store()),
-      decommissions_(agent_.context, agent_.peers, agent_.router, command_log_, *archive.get_object_store()),
+      decommissions_(agent_.context, agent_.peers, agent_.router, command_log_, *archive.get_object_store(),
+                     [this] { handle_decommission_change(); }),
       vanished_files_(agent_.context.loop, agent_.context.problems, {catalog_, archive.get_object_store()},
                       agent_.context.cluster.get_node(agent_.context.self).name),
       publication_(services.get_publisher_environment(), archive, agent_.context, agent_.peers, agent_.router,
-                   agent_.ledger, catalog_, statuses_, failures_, survey_, decommissions_, archive_monitor_),
+                   agent_.ledger, catalog_, statuses_, failures_, survey_, decommissions_, archive_monitor_,
+                   *this),
       space_(agent_.context, services.get_publisher_environment().file_system, *archive.get_object_store(),
              agent_.ledger, publication_.get_publisher(),
              {[this] { agent_.signals.broadcast_status(); },
@@ -61,6 +62,8 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
   agent_.ledger.subscribe(kSendEvents, std::bind_front(&GatewayRole::offer_to_owner, this));
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
   agent_.peers.contact_observers.add_observer(std::bind_front(&GatewayRole::handle_contact_change, this));
+  agent_.peers.status_observers.add_observer(
+      std::bind_front(&DecommissionList::handle_peer_status, &decommissions_));
   agent_.peers.ownership_observers.add_observer([this] { handle_ownership_change(); });
   agent_.signals.query_observers.add_observer(std::bind_front(&GatewayRole::handle_custody_query, this));
   agent_.claims.signal_observers.add_observer(std::bind_front(&GatewayRole::handle_custody_signal, this));
@@ -81,44 +84,6 @@ void GatewayRole::connect_commands() {
     entry.direction == Direction::kPush ? publication_.abandon_predecessors(entry)
                                         : pulls_.abandon_predecessors(entry);
   });
-  decommissions_.change_observers.add_observer([this] { agent_.signals.broadcast_status(); });
-  decommissions_.change_observers.add_observer([this] { pulls_.handle_decommission_change(); });
-}
-
-void GatewayRole::connect_pushes() {
-  statuses_.final_observers.add_observer(
-      [this](const TransferStatus& status) { spill_cleaner_.handle_outcome(status.id); });
-  statuses_.issue_receipt = [this](const TransferStatus& status) -> std::optional<Receipt> {
-    const NodeId node = status.orbital_node;
-    if (!publication_.get_release_gate().has_valid_outcomes()) return std::nullopt;
-    return archive_monitor_.get_receipt(
-        status.direction == Direction::kPull && agent_.context.is_orbital(node)
-            ? pulls_.get_log_key(node)
-            : format_log_key(status.direction, agent_.context.get_name(node)));
-  };
-  sources_.report_observers.add_observer([this](NodeId node) {
-    // A restated outcome passes every chain before the head, so the running one must be linked first.
-    if (chains_.is_history_known(node, sources_.get_boot_id(node))) reconciler_.handle_report(node);
-  });
-  serve_survey_queries(agent_.context, agent_.router, agent_.ledger);
-  sources_.knowledge_observers.add_observer(
-      [this](const CustodyEntry& entry) { statuses_.schedule_update(entry.id); });
-  agent_.receiver.invalid_signature_observers.add_observer(
-      std::bind_front(&FailureDetector::record_invalid_signature, &failures_));
-  failures_.change_observers.add_observer(std::bind_front(&CommandDispatcher::update_command, &commands_));
-  publication_.blockage_observers.add_observer(
-      std::bind_front(&CommandDispatcher::set_wait_reason, &commands_));
-  publication_.corruption_observers.add_observer([this](const CustodyEntry& entry) {
-    for (const auto& [peer, progress] : entry.peers) agent_.signals.schedule_signal(peer, entry.id);
-  });
-  publication_.outcome_observers.add_observer([this](const PublicationOutcome& outcome) {
-    if (outcome.state == TransferState::kRecovered) recovered_files_.schedule_listing();
-  });
-  publication_.outcome_observers.add_observer(
-      [this](const PublicationOutcome& outcome) { bases_.handle_outcome(outcome); });
-  publication_.missing_base_observers.add_observer(
-      std::bind_front(&GatewayBases::handle_missing_base, &bases_));
-  sources_.report_observers.add_observer(std::bind_front(&GatewayBases::send_requests, &bases_));
 }
 
 void GatewayRole::connect_pulls() {
@@ -129,13 +94,6 @@ void GatewayRole::connect_pulls() {
           agent_.flows.get_flow(peer).offer_entry(*entry);
       }
     }
-  });
-  chains_.history_observers.add_observer(std::bind_front(&PullSource::resume_requests, &pulls_));
-  sources_.knowledge_observers.add_observer([this](const CustodyEntry& entry) {
-    if (entry.direction == Direction::kPull) agent_.ledger.raise_event(entry, EntryEvent::kRequestChanged);
-  });
-  sources_.report_observers.add_observer([this](NodeId orbital_node) {
-    pulls_.handle_report(orbital_node, sources_.get_boot_id(orbital_node));
   });
   agent_.router.add_handler<Demand>([this](const MessageOrigin& origin, const Demand& demand) {
     if (origin.path != MessagePath::kDirect || !agent_.context.is_station(origin.node)) return;
@@ -149,12 +107,26 @@ void GatewayRole::connect_pulls() {
 }
 
 void GatewayRole::handle_contact_change(NodeId peer, ContactState state) {
+  if (state == ContactState::kOpen) decommissions_.handle_node_heard(peer);
+  failures_.handle_contact_change();
+  survey_.handle_contact_change(peer);
   if (state == ContactState::kOpen && agent_.context.is_gateway(peer)) logs_.handle_gateway_contact(peer);
 }
 
 void GatewayRole::handle_ownership_change() {
+  publication_.handle_ownership_change();
+  bases_.handle_ownership_change();
+  spill_cleaner_.schedule_cleanup();
   logs_.handle_ownership_change();
   owner_scan_.start();
+}
+
+void GatewayRole::handle_decommission_change() {
+  failures_.evaluate_all_entries();
+  survey_.handle_decommission_change();
+  publication_.refresh_logs();
+  agent_.signals.broadcast_status();
+  pulls_.handle_decommission_change();
 }
 
 void GatewayRole::handle_new_epoch() {
@@ -175,6 +147,7 @@ void GatewayRole::handle_custody_query(NodeId peer, const CustodyQuery& query) {
 }
 
 void GatewayRole::handle_custody_signal(NodeId peer, const CustodySignal& signal) {
+  failures_.handle_signal(signal);
   const auto is_decided_elsewhere = [this](const Holding& holding) {
     return holding.is_released && !catalog_.has_final_status(holding.id);
   };
@@ -261,15 +234,6 @@ bool GatewayRole::may_collect_bases() const {
   if (const auto& obstacle = archive_monitor_.get_obstacle()) return obstacle->is_store_full;
   const CustodyStore& store = agent_.context.store;
   return is_disk_shared(store) && store.get_available_disk_bytes() < kMaximumSegmentBytes;
-}
-
-void GatewayRole::handle_space_blockage(const TransferId& id, const std::optional<Error>& error) {
-  report_store_error(agent_.context.problems, "the payload of " + to_string(id), error);
-  statuses_.schedule_updates();
-  if (const CustodyEntry* entry = agent_.ledger.find_entry(id)) {
-    commands_.set_wait_reason(
-        *entry, error ? std::optional(Reason{ReasonCode::kStoreUnavailable, error->what()}) : std::nullopt);
-  }
 }
 
 // A gateway that is not the owner forwards, like any custodian.

@@ -18,6 +18,7 @@
 #include "roles/gateway/pull/shard_collector.h"
 #include "roles/gateway/pull/shard_indexer.h"
 #include "roles/gateway/push/chain_service.h"
+#include "roles/gateway/push/publication_driver.h"
 #include "roles/gateway/push/recovered_files.h"
 #include "roles/gateway/push/space_reserver.h"
 #include "roles/gateway/push/spill_cleaner.h"
@@ -26,7 +27,7 @@
 
 namespace obt {
 
-class GatewayRole final : public TransferEndpoint {
+class GatewayRole final : public TransferEndpoint, private PublicationListener {
  public:
   GatewayRole(const RoleServices& services, Archive& archive);
 
@@ -88,7 +89,6 @@ class GatewayRole final : public TransferEndpoint {
   bool may_serve_pull(const CustodyEntry& entry) const {
     return pulls_.may_serve_pulls(entry.orbital_node) && !shards_.is_provisional(entry.id);
   }
-  void handle_space_blockage(const TransferId& id, const std::optional<Error>& error);
   void offer_to_owner(const CustodyEntry& entry);
   void handle_contact_change(NodeId peer, ContactState state);
   void handle_ownership_change();
@@ -96,9 +96,31 @@ class GatewayRole final : public TransferEndpoint {
   void handle_custody_query(NodeId peer, const CustodyQuery& query);
   void handle_custody_signal(NodeId peer, const CustodySignal& signal);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
-  void connect_pushes();
+  void handle_decommission_change();
   void connect_pulls();
   void connect_commands();
+
+  // In gateway_pushes.cpp, in the order of a push's life.
+  void connect_pushes();
+  void handle_entry_change(CustodyEntry& entry);
+  void handle_source_report(NodeId orbital_node);
+  void handle_source_knowledge(CustodyEntry& entry);
+  void handle_invalid_signature(NodeId custodian, CustodyEntry& entry);
+  void handle_failure_change(CustodyEntry& entry);
+  void handle_chain_decisions(NodeId orbital_node) override { chains_.handle_chain_decisions(orbital_node); }
+  void handle_stream_obstacle(const CustodyEntry& entry, ObstacleKind kind) override {
+    chains_.handle_obstacle(entry, kind);
+  }
+  void handle_space_blockage(const TransferId& id, const std::optional<Error>& error);
+  void handle_store_blockage(const CustodyEntry& entry, const std::optional<Reason>& reason) override {
+    commands_.set_wait_reason(entry, reason);
+  }
+  void handle_missing_base(CustodyEntry& entry) override { bases_.handle_missing_base(entry); }
+  void handle_discarded_ranges(const CustodyEntry& entry) override;
+  void handle_final_status(const TransferStatus& status);
+  void handle_push_outcome(const PublicationOutcome& outcome) override;
+  std::optional<Receipt> issue_receipt(const TransferStatus& status);
+  void handle_entry_release(const CustodyEntry& entry);
 
   // In gateway_status.cpp.
   void describe_transfer(const CustodyEntry& entry, TransferStatus& status) const;
@@ -126,17 +148,32 @@ class GatewayRole final : public TransferEndpoint {
   ShardServer shards_;
   CommandLog command_log_;
   DecommissionList decommissions_;
-  FailureDetector failures_{
-      agent_.context, agent_.peers, agent_.ledger,  agent_.claims,
-      agent_.auditor, sources_,     decommissions_, [this] { return is_catalog_current(); }};
-  GroundSurvey survey_{agent_.context, agent_.peers,    agent_.router,
-                       agent_.ledger,  agent_.receiver, decommissions_};
+  FailureDetector failures_{agent_.context,
+                            agent_.peers,
+                            agent_.ledger,
+                            agent_.auditor,
+                            sources_,
+                            decommissions_,
+                            [this] { return is_catalog_current(); },
+                            std::bind_front(&GatewayRole::handle_failure_change, this)};
+  GroundSurvey survey_{agent_.context,
+                       agent_.peers,
+                       agent_.router,
+                       agent_.ledger,
+                       agent_.receiver,
+                       decommissions_,
+                       std::bind_front(&ChainService::handle_wait_change, &chains_)};
   VanishedFileMonitor vanished_files_;
   PublicationDriver publication_;
   SpaceReserver space_;
   OutcomeReconciler reconciler_;
-  ChainService chains_{agent_.context, agent_.router, agent_.ledger, statuses_,
-                       decommissions_, survey_,       publication_};
+  ChainService chains_{agent_.context,
+                       agent_.router,
+                       statuses_,
+                       decommissions_,
+                       survey_,
+                       publication_.get_publisher(),
+                       std::bind_front(&PullSource::resume_requests, &pulls_)};
   RecoveredFiles recovered_files_;
   RetentionEnforcer retention_;
   GatewayBases bases_;

@@ -41,9 +41,10 @@ BaseCollector::BaseCollector(const NodeContext& context, PeerTable& peers, Messa
       unsharing_job_(context.loop, context.problems, create_retry_options("copy"),
                      [this] { return prepare_unsharing(); }) {
   router_.add_handler<BaseRelease>(std::bind_front(&BaseCollector::handle_release, this));
-  peers.ownership_observers.add_observer([this] { listing_job_.schedule_attempt(kPollInterval); });
-  listing_job_.schedule_attempt(kPollInterval);
+  schedule_listing();
 }
+
+void BaseCollector::schedule_listing() { listing_job_.schedule_attempt(kPollInterval); }
 
 void BaseCollector::schedule_scan(const std::string& owner_name, const std::string& stream) {
   changed_streams_.emplace(owner_name, stream);

@@ -19,6 +19,7 @@ class BaseCollector {
                 std::function<bool()> is_catalog_current);
 
   void schedule_scan(const std::string& owner_name, const std::string& stream);  // Its log has changed.
+  void schedule_listing();
 
  private:
   using StreamKey = std::pair<std::string, std::string>;  // The names of the orbital node and the stream.

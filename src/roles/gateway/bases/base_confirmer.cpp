@@ -7,13 +7,15 @@
 namespace obt {
 
 BaseConfirmer::BaseConfirmer(const NodeContext& context, MessageRouter& router, const Catalog& catalog,
-                             ObjectStore& store, EncodingQueue& encoder, HistoryPredicate is_history_known)
+                             ObjectStore& store, EncodingQueue& encoder, HistoryPredicate is_history_known,
+                             std::function<void(NodeId)> handle_claim)
     : context_(context),
       router_(router),
       catalog_(catalog),
       store_(store),
       encoder_(encoder),
-      is_history_known_(std::move(is_history_known)) {
+      is_history_known_(std::move(is_history_known)),
+      handle_claim_(std::move(handle_claim)) {
   router_.add_handler<BaseOffer>(std::bind_front(&BaseConfirmer::handle_offer, this));
 }
 
@@ -57,7 +59,7 @@ void BaseConfirmer::handle_offer(const MessageOrigin& origin, const BaseOffer& o
   const auto send_reply = [this, reply, absent_bases, encoded_keys, node = origin.node,
                            has_claims = !offer.pulled_bases.empty()](const std::optional<Error>& error) {
     busy_nodes_.erase(node);
-    if (has_claims) claim_observers.notify_observers(node);
+    if (has_claims) handle_claim_(node);
     if (error) return spdlog::debug("event=base_confirmation_failed error=\"{}\"", error->what());
     for (const PulledBase& pulled : *absent_bases) {
       if (parse_restore_path(pulled.base.origin) && !encoded_keys.contains(pulled.get_key())) {

@@ -14,9 +14,8 @@ class BaseConfirmer {
   using HistoryPredicate = std::function<bool(NodeId, const BootId&)>;
 
   BaseConfirmer(const NodeContext& context, MessageRouter& router, const Catalog& catalog, ObjectStore& store,
-                EncodingQueue& encoder, HistoryPredicate is_history_known);
-
-  ObserverList<NodeId> claim_observers;  // The node may have a new pulled base.
+                EncodingQueue& encoder, HistoryPredicate is_history_known,
+                std::function<void(NodeId)> handle_claim);  // The node may have a new pulled base.
 
  private:
   void handle_offer(const MessageOrigin& origin, const BaseOffer& offer);
@@ -28,6 +27,7 @@ class BaseConfirmer {
   ObjectStore& store_;
   EncodingQueue& encoder_;
   const HistoryPredicate is_history_known_;
+  const std::function<void(NodeId)> handle_claim_;
   std::map<BaseKey, bool> has_encoding_ended_;  // Of the pulled bases without a reply.
   std::set<NodeId> busy_nodes_;                 // Their offers are being checked.
 };

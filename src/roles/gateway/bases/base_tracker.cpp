@@ -28,9 +28,7 @@ BaseTracker::BaseTracker(NodeContext& context, MessageRouter& router, Ledger& le
       ledger_(ledger),
       statuses_(statuses),
       failures_(failures),
-      decommissions_(decommissions) {
-  ledger_.release_observers.add_observer([this](const CustodyEntry& entry) { end_wait(entry.id); });
-}
+      decommissions_(decommissions) {}
 
 void BaseTracker::handle_missing_base(CustodyEntry& entry) {
   wait_expiries_[entry.id] = context_.get_time() + kWaitLifetime;

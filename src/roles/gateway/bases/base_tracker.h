@@ -17,10 +17,10 @@ class BaseTracker {
   void send_requests(NodeId orbital_node);
   std::optional<Reason> find_wait_reason(const CustodyEntry& entry) const;
   void handle_loss(NodeId orbital_node, const TransferId& id);
+  void end_wait(TransferId id);
 
  private:
   void fail_push(CustodyEntry& entry);
-  void end_wait(TransferId id);
   void expire_waits();
 
   NodeContext& context_;

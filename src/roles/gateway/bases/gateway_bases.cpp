@@ -9,16 +9,17 @@ GatewayBases::GatewayBases(CustodyAgent& agent, Catalog& catalog, const std::sha
                            const std::function<bool()>& is_catalog_current,
                            std::function<bool()> may_collect_bases)
     : tracker_(agent.context, agent.router, agent.ledger, statuses, failures, decommissions),
-      confirmer_(agent.context, agent.router, catalog, *store, encoder,
-                 [=](NodeId node, const BootId& boot_id) {
-                   return is_catalog_current() && is_history_known(node, boot_id);
-                 }),
+      confirmer_(
+          agent.context, agent.router, catalog, *store, encoder,
+          [=](NodeId node, const BootId& boot_id) {
+            return is_catalog_current() && is_history_known(node, boot_id);
+          },
+          [this, &context = agent.context](NodeId node) {
+            collector_.schedule_scan(context.get_name(node), kPulledBaseStream);
+          }),
       collector_(agent.context, agent.peers, agent.router, agent.ledger, catalog, *store, decommissions,
                  std::move(may_collect_bases)),
       restorer_(agent.context, agent.peers, agent.router, catalog, store) {
-  confirmer_.claim_observers.add_observer([this, &context = agent.context](NodeId node) {
-    collector_.schedule_scan(context.get_name(node), kPulledBaseStream);
-  });
   agent.router.add_handler<BaseLoss>([this](const MessageOrigin& origin, const BaseLoss& loss) {
     tracker_.handle_loss(origin.node, loss.id);
     restorer_.handle_loss(origin.node, loss.id);

@@ -19,6 +19,8 @@ class GatewayBases {
 
   void handle_outcome(const PublicationOutcome& outcome);
   void handle_missing_base(CustodyEntry& entry) { tracker_.handle_missing_base(entry); }
+  void handle_ownership_change() { collector_.schedule_listing(); }
+  void remove_entry(const CustodyEntry& entry) { tracker_.end_wait(entry.id); }
   void send_requests(NodeId orbital_node);  // The node is in contact.
   std::optional<Reason> find_wait_reason(const CustodyEntry& entry) const {
     return tracker_.find_wait_reason(entry);

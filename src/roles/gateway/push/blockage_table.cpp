@@ -11,13 +11,6 @@ constexpr std::size_t kMaximumListedBlockages = 5;  // Of one stream.
 
 }  // namespace
 
-BlockageTable::BlockageTable(NodeContext& context, Ledger& ledger, StatusPublisher& statuses)
-    : context_(context) {
-  statuses.update_observers.add_observer(std::bind_front(&BlockageTable::update_blockage, this));
-  statuses.final_observers.add_observer(std::bind_front(&BlockageTable::update_blockage, this));
-  ledger.release_observers.add_observer([this](const CustodyEntry& entry) { erase_blockage(entry.id); });
-}
-
 StreamBlockages BlockageTable::list_blockages(NodeId orbital_node, const Publisher& publisher) const {
   StreamBlockages result;
   for (auto stream = blockages_.lower_bound({orbital_node, ""});

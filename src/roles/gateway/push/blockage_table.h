@@ -9,15 +9,14 @@ namespace obt {
 
 class BlockageTable {
  public:
-  BlockageTable(NodeContext& context, Ledger& ledger, StatusPublisher& statuses);
+  explicit BlockageTable(NodeContext& context) : context_(context) {}
 
+  void update_blockage(const TransferStatus& status);
+  void erase_blockage(const TransferId& id);
   StreamBlockages list_blockages(NodeId orbital_node, const Publisher& publisher) const;
 
  private:
   using StreamKey = std::pair<NodeId, std::string>;
-
-  void update_blockage(const TransferStatus& status);
-  void erase_blockage(const TransferId& id);
 
   NodeContext& context_;
   std::map<StreamKey, std::map<TransferId, StreamBlockage>> blockages_;

@@ -9,32 +9,36 @@ constexpr ProblemKind kStreamsAwaitNode{"streams_await_node", Severity::kCritica
 
 }  // namespace
 
-ChainService::ChainService(NodeContext& context, MessageRouter& router, Ledger& ledger,
-                           StatusPublisher& statuses, DecommissionList& decommissions, GroundSurvey& survey,
-                           PublicationDriver& publication)
+ChainService::ChainService(NodeContext& context, MessageRouter& router, StatusPublisher& statuses,
+                           DecommissionList& decommissions, const GroundSurvey& survey, Publisher& publisher,
+                           std::function<void(NodeId)> handle_history_change)
     : context_(context),
       router_(router),
       statuses_(statuses),
       decommissions_(decommissions),
       survey_(survey),
-      publisher_(publication.get_publisher()),
-      blockages_(context, ledger, statuses) {
+      publisher_(publisher),
+      handle_history_change_(std::move(handle_history_change)) {
   router_.add_handler<ChainReport>(std::bind_front(&ChainService::handle_report, this));
-  survey.wait_observers.add_observer(std::bind_front(&ChainService::handle_wait_change, this));
-  publication.chain_observers.add_observer([this](NodeId orbital_node) {
-    send_notice(orbital_node);
-    history_observers.notify_observers(orbital_node);
-  });
-  publication.obstacle_observers.add_observer([this](const CustodyEntry& entry, ObstacleKind kind) {
-    std::set<TransferId>& waiting_ids = nodes_[entry.orbital_node].waiting_ids;
-    if (kind == ObstacleKind::kUnlinkedChain || kind == ObstacleKind::kSurvey) {
-      waiting_ids.insert(entry.id);
-    } else {
-      waiting_ids.erase(entry.id);
-    }
-  });
-  ledger.release_observers.add_observer(
-      [this](const CustodyEntry& entry) { nodes_[entry.orbital_node].waiting_ids.erase(entry.id); });
+}
+
+void ChainService::handle_chain_decisions(NodeId orbital_node) {
+  send_notice(orbital_node);
+  handle_history_change_(orbital_node);
+}
+
+void ChainService::handle_obstacle(const CustodyEntry& entry, ObstacleKind kind) {
+  std::set<TransferId>& waiting_ids = nodes_[entry.orbital_node].waiting_ids;
+  if (kind == ObstacleKind::kUnlinkedChain || kind == ObstacleKind::kSurvey) {
+    waiting_ids.insert(entry.id);
+  } else {
+    waiting_ids.erase(entry.id);
+  }
+}
+
+void ChainService::remove_entry(const CustodyEntry& entry) {
+  blockages_.erase_blockage(entry.id);
+  nodes_[entry.orbital_node].waiting_ids.erase(entry.id);
 }
 
 bool ChainService::is_history_known(NodeId orbital_node, const BootId& boot_id) const {
@@ -75,7 +79,7 @@ void ChainService::handle_report(const MessageOrigin& origin, const ChainReport&
   publisher_.get_node(origin.node).refresh_outcomes([this, orbital_node = origin.node] {
     send_notice(orbital_node);
   });
-  history_observers.notify_observers(origin.node);
+  handle_history_change_(origin.node);
 }
 
 void ChainService::send_notice(NodeId orbital_node) {

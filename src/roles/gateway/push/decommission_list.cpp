@@ -18,29 +18,28 @@ constexpr int kAgePerStoreInterval = 64;
 }  // namespace
 
 DecommissionList::DecommissionList(const NodeContext& context, PeerTable& peers, MessageRouter& router,
-                                   CommandLog& log, ObjectStore& store)
+                                   CommandLog& log, ObjectStore& store, std::function<void()> handle_change)
     : context_(context),
       peers_(peers),
       router_(router),
       log_(log),
+      handle_change_(std::move(handle_change)),
       stored_notices_(read_node_record<std::map<NodeId, DecommissionNotice>>(context.store, kNoticesRecord)),
       listing_job_(context.loop, context.problems, {.subject = kListKey, .action = "list decommissioned/"},
                    [this, &store] { return prepare_listing(store); }) {
-  peers.contact_observers.add_observer([this](NodeId node, ContactState state) {
-    if (state == ContactState::kOpen) handle_node_heard(node);
-  });
-  peers.status_observers.add_observer([this](NodeId node, const PeerStatus& status) {
-    if (context_.is_station(node) && status.service && status.service->version <= kMaximumReportedVersion)
-      submit_service(node, *status.service);
-    handle_node_heard(node);
-    for (const auto& [orbital_node, nonce] : status.returned_nodes) {
-      if (context_.is_station(node) && context_.is_orbital(orbital_node) &&
-          nonce == get_command_nonce(orbital_node))
-        end_decommission(orbital_node);
-    }
-  });
   log_.service_observers.add_observer([this](const std::string&) { handle_service_change(); });
   log_.end_observers.add_observer([this] { listing_job_.schedule_attempt(); });
+}
+
+void DecommissionList::handle_peer_status(NodeId node, const PeerStatus& status) {
+  if (context_.is_station(node) && status.service && status.service->version <= kMaximumReportedVersion)
+    submit_service(node, *status.service);
+  handle_node_heard(node);
+  for (const auto& [orbital_node, nonce] : status.returned_nodes) {
+    if (context_.is_station(node) && context_.is_orbital(orbital_node) &&
+        nonce == get_command_nonce(orbital_node))
+      end_decommission(orbital_node);
+  }
 }
 
 void DecommissionList::add_node(NodeId node, EventLoop::Completion completion) {
@@ -125,7 +124,7 @@ void DecommissionList::submit_service(NodeId node, const ServiceRecord& service)
                        .node_name = context_.get_name(node),
                        .service = service,
                        .node = node});
-  change_observers.notify_observers();
+  handle_change_();
 }
 
 // A contact stays open for seconds after its peer has died, so only a reply shows that the node is alive.
@@ -140,7 +139,7 @@ void DecommissionList::handle_service_change() {
       if (peers_.is_open(id)) router_.send_message(id, StatusRequest{});
     });
   }
-  change_observers.notify_observers();
+  handle_change_();
 }
 
 JobAttempt DecommissionList::prepare_listing(ObjectStore& store) {

@@ -10,15 +10,14 @@ namespace obt {
 class DecommissionList {
  public:
   DecommissionList(const NodeContext& context, PeerTable& peers, MessageRouter& router, CommandLog& log,
-                   ObjectStore& store);
+                   ObjectStore& store, std::function<void()> handle_change);
 
   void add_node(NodeId node, EventLoop::Completion completion);  // Completes once the store has the command.
   void handle_node_heard(NodeId node);                           // It ends the node's decommission.
-  std::map<NodeId, DecommissionNotice> list_notices() const;     // For each station's ReturnDetector.
+  void handle_peer_status(NodeId node, const PeerStatus& status);
+  std::map<NodeId, DecommissionNotice> list_notices() const;  // For each station's ReturnDetector.
   bool is_decommissioned(NodeId node) const;
   bool is_out_of_service(NodeId node) const;  // Decommissioned, or drained and silent.
-
-  ObserverList<> change_observers;
 
  private:
   ServiceRecord get_service(NodeId node) const;
@@ -33,6 +32,7 @@ class DecommissionList {
   const PeerTable& peers_;
   MessageRouter& router_;
   CommandLog& log_;
+  const std::function<void()> handle_change_;
   const std::map<NodeId, DecommissionNotice> stored_notices_;  // From the previous process.
   std::map<NodeId, ServiceRecord> submitted_services_;         // They count before the log has them.
   std::set<std::string> listed_names_;  // Release 23e9e9e stored its decommissions as a list.

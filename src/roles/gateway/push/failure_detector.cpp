@@ -12,33 +12,32 @@ constexpr Duration kCatalogPollInterval = 1s;
 
 }  // namespace
 
-FailureDetector::FailureDetector(NodeContext& context, PeerTable& peers, Ledger& ledger, ClaimTracker& claims,
+FailureDetector::FailureDetector(NodeContext& context, PeerTable& peers, Ledger& ledger,
                                  ClaimAuditor& auditor, SourceTracker& sources,
-                                 DecommissionList& decommissions, std::function<bool()> is_catalog_current)
+                                 DecommissionList& decommissions, std::function<bool()> is_catalog_current,
+                                 std::function<void(CustodyEntry&)> handle_change)
     : context_(context),
       peers_(peers),
       ledger_(ledger),
       auditor_(auditor),
       sources_(sources),
       decommissions_(decommissions),
-      is_catalog_current_(std::move(is_catalog_current)) {
-  ledger_.subscribe(kHoldingEvents | EntryEvents{EntryEvent::kCreated},
-                    std::bind_front(&FailureDetector::evaluate_entry, this));
-  sources.knowledge_observers.add_observer(std::bind_front(&FailureDetector::evaluate_entry, this));
-  claims.signal_observers.add_observer([this](NodeId, const CustodySignal& signal) {
-    for (const Holding& holding : signal.holdings) {
-      if (searches_.contains(holding.id)) evaluate_entry(*ledger_.find_entry(holding.id));
-    }
-  });
-  peers_.contact_observers.add_observer([this](NodeId, ContactState) {
-    if (!searches_.empty()) scan_.start();
-  });
-  peers_.disk_failure_observers.add_observer([this](NodeId) { scan_.start(); });
-  decommissions_.change_observers.add_observer([this] { scan_.start(); });
-  ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
-    searches_.erase(entry.id);
-    set_waiting(entry, std::nullopt);
-  });
+      is_catalog_current_(std::move(is_catalog_current)),
+      handle_change_(std::move(handle_change)) {}
+
+void FailureDetector::handle_signal(const CustodySignal& signal) {
+  for (const Holding& holding : signal.holdings) {
+    if (searches_.contains(holding.id)) evaluate_entry(*ledger_.find_entry(holding.id));
+  }
+}
+
+void FailureDetector::handle_contact_change() {
+  if (!searches_.empty()) scan_.start();
+}
+
+void FailureDetector::remove_entry(const CustodyEntry& entry) {
+  searches_.erase(entry.id);
+  set_waiting(entry, std::nullopt);
 }
 
 bool FailureDetector::has_source_lost(const CustodyEntry& entry) const {
@@ -56,7 +55,7 @@ std::optional<Reason> FailureDetector::find_wait_reason(const TransferId& id) co
 
 void FailureDetector::record_permanent_failure(CustodyEntry& entry, const Reason& reason) {
   permanent_failures_.edit(entry) = reason;
-  change_observers.notify_observers(entry);
+  handle_change_(entry);
 }
 
 void FailureDetector::record_invalid_signature(NodeId custodian, CustodyEntry& entry) {
@@ -70,7 +69,7 @@ void FailureDetector::evaluate_entry(CustodyEntry& entry) {
   if (!is_source_lost && (!source_status || source_status->lost_ranges.empty())) {
     if (searches_.erase(entry.id) == 0) return;
     set_waiting(entry, std::nullopt);
-    return change_observers.notify_observers(entry);
+    return handle_change_(entry);
   }
   const auto [search, is_new] = searches_.try_emplace(entry.id);
   // A signal that preceded the manifest has no ranges, because their segment size was unknown.
@@ -85,7 +84,7 @@ void FailureDetector::evaluate_entry(CustodyEntry& entry) {
   if (has_failed)
     spdlog::error("event=transfer_failed id={} reason=\"{}\"", to_string(entry.id), current.result->text);
   set_waiting(entry, has_failed ? std::nullopt : current.result);
-  change_observers.notify_observers(entry);
+  handle_change_(entry);
 }
 
 // Returns nullopt if reachable nodes have everything, or may yet answer that they do.

@@ -9,9 +9,10 @@ namespace obt {
 
 class FailureDetector {
  public:
-  FailureDetector(NodeContext& context, PeerTable& peers, Ledger& ledger, ClaimTracker& claims,
-                  ClaimAuditor& auditor, SourceTracker& sources, DecommissionList& decommissions,
-                  std::function<bool()> is_catalog_current);
+  FailureDetector(
+      NodeContext& context, PeerTable& peers, Ledger& ledger, ClaimAuditor& auditor, SourceTracker& sources,
+      DecommissionList& decommissions, std::function<bool()> is_catalog_current,
+      std::function<void(CustodyEntry&)> handle_change);  // One of the next three results has changed.
 
   // Whether the orbital node no longer knows the push, or is decommissioned.
   bool has_source_lost(const CustodyEntry& entry) const;
@@ -21,7 +22,11 @@ class FailureDetector {
   void record_invalid_signature(NodeId custodian, CustodyEntry& entry);  // Its manifest is no copy.
   void record_permanent_failure(CustodyEntry& entry, const Reason& reason);
 
-  ObserverList<CustodyEntry&> change_observers;  // One of those results has changed.
+  void evaluate_entry(CustodyEntry& entry);
+  void evaluate_all_entries() { scan_.start(); }
+  void handle_signal(const CustodySignal& signal);
+  void handle_contact_change();
+  void remove_entry(const CustodyEntry& entry);
 
  private:
   // A push has one while its source lacks a range.
@@ -33,7 +38,6 @@ class FailureDetector {
     bool operator==(const CopySearch&) const = default;
   };
 
-  void evaluate_entry(CustodyEntry& entry);
   std::optional<Reason> explain_missing_ranges(const CustodyEntry& entry) const;
   void set_waiting(const CustodyEntry& entry, const std::optional<Reason>& reason);
 
@@ -44,6 +48,7 @@ class FailureDetector {
   const SourceTracker& sources_;
   DecommissionList& decommissions_;
   std::function<bool()> is_catalog_current_;
+  const std::function<void(CustodyEntry&)> handle_change_;
   std::map<TransferId, CopySearch> searches_;
   std::set<TransferId> waiting_ids_;
   EntryTable<std::optional<Reason>> permanent_failures_{ledger_};

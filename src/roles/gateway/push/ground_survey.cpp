@@ -44,28 +44,31 @@ MonotonicTime reset_first_start_time(const NodeContext& context) {
 }  // namespace
 
 GroundSurvey::GroundSurvey(const NodeContext& context, PeerTable& peers, MessageRouter& router,
-                           Ledger& ledger, BundleReceiver& receiver, DecommissionList& decommissions)
+                           Ledger& ledger, BundleReceiver& receiver, DecommissionList& decommissions,
+                           std::function<void(NodeId)> handle_wait_change)
     : context_(context),
       peers_(peers),
       router_(router),
       ledger_(ledger),
       receiver_(receiver),
       decommissions_(decommissions),
+      handle_wait_change_(std::move(handle_wait_change)),
       start_time_(ensure_first_start_time(context)) {
   router_.add_handler<SurveyReply>(std::bind_front(&GroundSurvey::handle_reply, this));
-  receiver_.invalid_signature_observers.add_observer([this](NodeId, const CustodyEntry& entry) {
-    if (entry.direction == Direction::kPush) unverified_ids_[entry.orbital_node].insert(entry.id);
-  });
   disk_check_timer_.arm_after(kDiskCheckInterval);
-  decommissions_.change_observers.add_observer([this] { evaluation_timer_.arm_after(0s); });
-  peers_.contact_observers.add_observer([this](NodeId node, ContactState) {
-    for (auto& [orbital_node, survey] : surveys_) {
-      if (!survey.open_queries.contains(node)) continue;
-      survey.open_queries.at(node).start_time = context_.get_time();
-      queries_.add_item(node, orbital_node);
-      evaluation_timer_.arm_after(0s);
-    }
-  });
+}
+
+void GroundSurvey::handle_invalid_signature(const CustodyEntry& entry) {
+  if (entry.direction == Direction::kPush) unverified_ids_[entry.orbital_node].insert(entry.id);
+}
+
+void GroundSurvey::handle_contact_change(NodeId node) {
+  for (auto& [orbital_node, survey] : surveys_) {
+    if (!survey.open_queries.contains(node)) continue;
+    survey.open_queries.at(node).start_time = context_.get_time();
+    queries_.add_item(node, orbital_node);
+    evaluation_timer_.arm_after(0s);
+  }
 }
 
 void GroundSurvey::start_survey(const SurveyRequest& request) {
@@ -80,7 +83,7 @@ void GroundSurvey::cancel_survey(NodeId orbital_node) {
   if (!survey) return;
   for (const auto& [node, query] : survey.mapped().open_queries) queries_.remove_item(node, orbital_node);
   if (!survey.mapped().awaited_silent_nodes.empty() || survey.mapped().awaited_push)
-    wait_observers.notify_observers(orbital_node);
+    handle_wait_change_(orbital_node);
 }
 
 std::vector<NodeId> GroundSurvey::list_awaited_silent_nodes(NodeId orbital_node) const {
@@ -228,7 +231,7 @@ void GroundSurvey::evaluate_surveys() {
     } else if (survey.awaited_silent_nodes != silent_nodes || survey.awaited_push != push_id) {
       survey.awaited_silent_nodes = silent_nodes;
       survey.awaited_push = push_id;
-      wait_observers.notify_observers(orbital_node);
+      handle_wait_change_(orbital_node);
     }
   }
 }

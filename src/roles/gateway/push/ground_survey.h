@@ -13,7 +13,8 @@ namespace obt {
 class GroundSurvey {
  public:
   GroundSurvey(const NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-               BundleReceiver& receiver, DecommissionList& decommissions);
+               BundleReceiver& receiver, DecommissionList& decommissions,
+               std::function<void(NodeId orbital_node)> handle_wait_change);  // See find_wait_reason().
 
   // See PublisherClient. The ledger has delivered the events of the manifests when the callback runs.
   void start_survey(const SurveyRequest& request);
@@ -23,7 +24,9 @@ class GroundSurvey {
   std::optional<Reason> find_wait_reason(NodeId orbital_node) const;
   std::string format_remedy(NodeId orbital_node) const;  // Requires a wait reason.
 
-  ObserverList<NodeId> wait_observers;  // That reason has changed for the orbital node.
+  void handle_invalid_signature(const CustodyEntry& entry);
+  void handle_contact_change(NodeId node);
+  void handle_decommission_change() { evaluation_timer_.arm_after(0s); }
 
  private:
   struct OpenQuery : SurveyQuery {
@@ -52,6 +55,7 @@ class GroundSurvey {
   Ledger& ledger_;
   BundleReceiver& receiver_;
   DecommissionList& decommissions_;
+  const std::function<void(NodeId)> handle_wait_change_;
   MonotonicTime start_time_ = context_.get_time();
   std::map<NodeId, Survey> surveys_;
   std::map<NodeId, std::set<TransferId>> unverified_ids_;  // By orbital node.

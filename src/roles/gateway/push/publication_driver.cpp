@@ -8,7 +8,8 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
                                      const NodeContext& context, PeerTable& peers, MessageRouter& router,
                                      Ledger& ledger, Catalog& catalog, StatusPublisher& statuses,
                                      FailureDetector& failures, GroundSurvey& survey,
-                                     DecommissionList& decommissions, ArchiveMonitor& monitor)
+                                     DecommissionList& decommissions, ArchiveMonitor& monitor,
+                                     PublicationListener& listener)
     : context_(context),
       peers_(peers),
       router_(router),
@@ -19,6 +20,7 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
       survey_(survey),
       decommissions_(decommissions),
       monitor_(monitor),
+      listener_(listener),
       store_(archive.get_object_store()),
       publisher_(std::make_unique<Publisher>(environment, static_cast<PublisherClient&>(*this),
                                              archive.get_object_store())),
@@ -33,20 +35,6 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
                     std::bind_front(&PublicationDriver::handle_file_state, this)) {
   // handle_outcome() does not report a missing file of a former name, whose copy may be here already.
   recovery_.completion_observers.add_observer([this] { entry_scan_.start(); });
-  using enum EntryEvent;
-  ledger_.subscribe({kCreated, kManifestChanged, kRangesStored, kRangesDropped, kRequestChanged},
-                    std::bind_front(&PublicationDriver::handle_entry_change, this));
-  failures_.change_observers.add_observer(std::bind_front(&PublicationDriver::handle_failure_change, this));
-  peers_.ownership_observers.add_observer([this] {
-    for (const TransferId& id : publisher_->list_missing_ids()) track_missing_push(id);
-    entry_scan_.start();
-  });
-  decommissions.change_observers.add_observer([this] { refresh_logs(); });
-  // Until a renamed node's log is moved, another gateway may publish in the log of its former name, which no
-  // publisher of this gateway reads. The move notifies chain_observers.
-  chain_observers.add_observer([this](NodeId node) {
-    if (publisher_->get_node(node).has_former_name()) indexer_.index_logs([] {});
-  });
 }
 
 bool PublicationDriver::has_outcome(const TransferId& id) const {
@@ -143,6 +131,16 @@ void PublicationDriver::abandon_predecessors(CustodyEntry& entry) {
   ledger_.raise_event(entry, EntryEvent::kRequestChanged);
 }
 
+void PublicationDriver::handle_ownership_change() {
+  for (const TransferId& id : publisher_->list_missing_ids()) track_missing_push(id);
+  entry_scan_.start();
+}
+
+void PublicationDriver::review_entry(CustodyEntry& entry) {
+  track_lost_predecessor(entry);
+  handle_entry_change(entry);
+}
+
 void PublicationDriver::handle_entry_change(CustodyEntry& entry) {
   if (entry.direction == Direction::kPull || !catalog_.has_final_status(entry.id))
     return submit_to_publisher(entry);
@@ -206,15 +204,18 @@ void PublicationDriver::track_lost_predecessor(const CustodyEntry& entry) {
 }
 
 void PublicationDriver::handle_chain_decisions(NodeId orbital_node) {
-  loss_scan_.start(orbital_node);
-  chain_observers.notify_observers(orbital_node);
+  entry_scan_.start(orbital_node);
+  // Until a renamed node's log is moved, another gateway may publish in the log of its former name, which no
+  // publisher of this gateway reads. The move is a chain decision.
+  if (publisher_->get_node(orbital_node).has_former_name()) indexer_.index_logs([] {});
+  listener_.handle_chain_decisions(orbital_node);
 }
 
 void PublicationDriver::handle_obstacle(NodeId orbital_node, const TransferId& id, const Obstacle& obstacle) {
   if (obstacle.id) track_missing_push(*obstacle.id);
   if (const CustodyEntry* entry = ledger_.find_entry(id)) {
     statuses_.schedule_update(id);
-    obstacle_observers.notify_observers(*entry, obstacle.kind);
+    listener_.handle_stream_obstacle(*entry, obstacle.kind);
   } else if (obstacle.kind != ObstacleKind::kNone) {
     status_scan_.start(orbital_node);  // The push is abandoned, so a successor shows the obstacle.
   }
@@ -232,7 +233,7 @@ void PublicationDriver::handle_failure_change(CustodyEntry& entry) {
   if (!failures_.find_failure(entry.id)) {
     failed_pushes_.erase(key);
   } else if (failed_pushes_.insert(key).second) {
-    supply_scan_.start(entry.orbital_node);
+    entry_scan_.start(entry.orbital_node);
   }
 }
 
@@ -283,7 +284,7 @@ void PublicationDriver::handle_outcome(const PublicationOutcome& outcome) {
     indexer_.index_logs([] {});  // Only the indexer replaces a status that is in the database alone.
   }
   statuses_.publish_outcome(outcome);
-  outcome_observers.notify_observers(outcome);
+  listener_.handle_push_outcome(outcome);
   if (outcome.is_own_commit && release_gate_.record_own_commit(outcome.manifest.id)) {
     release_push(outcome.manifest.id);
   } else {
@@ -328,7 +329,7 @@ void PublicationDriver::handle_store_error(NodeId orbital_node, const std::optio
   if (entry == nullptr) return;
   const bool is_blocked = error && (error->get_code() == ErrorCode::kStorageExhausted ||
                                     error->get_code() == ErrorCode::kAlreadyExists);
-  blockage_observers.notify_observers(
+  listener_.handle_store_blockage(
       *entry,
       is_blocked ? std::optional(Reason{ReasonCode::kStoreUnavailable, error->what()}) : std::nullopt);
 }
@@ -375,11 +376,11 @@ void PublicationDriver::handle_corrupt_ranges(const TransferId& id, const Interv
   CustodyEntry* entry = ledger_.find_entry(id);
   if (entry == nullptr) return;
   ledger_.release_ranges(*entry, ranges, TraceEventType::kDiscarded);
-  corruption_observers.notify_observers(*entry);
+  listener_.handle_discarded_ranges(*entry);
 }
 
 void PublicationDriver::handle_missing_base(const TransferId& id) {
-  if (CustodyEntry* entry = ledger_.find_entry(id)) missing_base_observers.notify_observers(*entry);
+  if (CustodyEntry* entry = ledger_.find_entry(id)) listener_.handle_missing_base(*entry);
 }
 
 void PublicationDriver::handle_failure(const TransferId& id, const std::string& reason) {

@@ -1,8 +1,5 @@
-// Feeds a gateway's pushes to the publisher, and releases them once they are decided.
-//
-// A push's last fragment leads to handle_entry_change() and submit_to_publisher(). The publisher verifies and
-// commits the file, and calls handle_outcome(). That calls release_push() at once for this process's own
-// commit. For any other decision, ReleaseGate first reads the store, and calls handle_file_state().
+// Feeds a gateway's pushes to the publisher, and releases them once they are decided. gateway_pushes.cpp has
+// the path of a push.
 #pragma once
 
 #include "archive/publication/archive.h"
@@ -15,12 +12,26 @@
 
 namespace obt {
 
+// The gateway's reactions to the publisher's results, beyond those of the driver.
+class PublicationListener {
+ public:
+  virtual ~PublicationListener() = default;
+  virtual void handle_push_outcome(const PublicationOutcome& outcome) = 0;  // It precedes the release.
+  virtual void handle_chain_decisions(NodeId orbital_node) = 0;
+  // The push is the first of its stream, and waits for this.
+  virtual void handle_stream_obstacle(const CustodyEntry& entry, ObstacleKind kind) = 0;
+  virtual void handle_discarded_ranges(const CustodyEntry& entry) = 0;  // They failed verification.
+  virtual void handle_missing_base(CustodyEntry& entry) = 0;
+  // The store has no space or no free key for the push; or with nullopt, that has ended.
+  virtual void handle_store_blockage(const CustodyEntry& entry, const std::optional<Reason>& reason) = 0;
+};
+
 class PublicationDriver final : private PublisherClient {
  public:
   PublicationDriver(const PublisherEnvironment& environment, Archive& archive, const NodeContext& context,
                     PeerTable& peers, MessageRouter& router, Ledger& ledger, Catalog& catalog,
                     StatusPublisher& statuses, FailureDetector& failures, GroundSurvey& survey,
-                    DecommissionList& decommissions, ArchiveMonitor& monitor);
+                    DecommissionList& decommissions, ArchiveMonitor& monitor, PublicationListener& listener);
 
   Publisher& get_publisher() const { return *publisher_; }
   CatalogIndexer& get_indexer() { return indexer_; }
@@ -40,15 +51,10 @@ class PublicationDriver final : private PublisherClient {
   void handle_recovery(NodeId gateway, std::uint64_t epoch);
   void abandon_predecessors(CustodyEntry& entry);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
-
-  ObserverList<NodeId> chain_observers;  // The log has decided chains of the orbital node.
-  // The push is the first of its stream, and waits for this.
-  ObserverList<const CustodyEntry&, ObstacleKind> obstacle_observers;
-  ObserverList<const PublicationOutcome&> outcome_observers;
-  ObserverList<const CustodyEntry&> corruption_observers;  // Ranges failed verification and were dropped.
-  ObserverList<CustodyEntry&> missing_base_observers;
-  // The store has no space or no free key for the push; or with nullopt, that has ended.
-  ObserverList<const CustodyEntry&, const std::optional<Reason>&> blockage_observers;
+  void handle_entry_change(CustodyEntry& entry);
+  void handle_failure_change(CustodyEntry& entry);
+  void handle_ownership_change();
+  void refresh_logs();  // Reads those that are loaded.
 
  private:
   void handle_outcome(const PublicationOutcome& outcome) override;
@@ -85,14 +91,12 @@ class PublicationDriver final : private PublisherClient {
   void handle_chain_decisions(NodeId orbital_node) override;
   void handle_obstacle(NodeId orbital_node, const TransferId& id, const Obstacle& obstacle) override;
 
-  void refresh_logs();
+  void review_entry(CustodyEntry& entry);
   NodePublisher* find_publisher(NodeId orbital_node, const std::string& log_key) const;
-  void handle_entry_change(CustodyEntry& entry);
   void submit_to_publisher(CustodyEntry& entry);
   void update_missing_push(CustodyEntry& entry);
   void track_missing_push(const TransferId& id);
   void track_lost_predecessor(const CustodyEntry& entry);
-  void handle_failure_change(CustodyEntry& entry);
   void supply_failed_pushes(const CustodyEntry& source);
   void request_release(const TransferId& id);
   void handle_file_state(const StoredFileState& state);
@@ -109,6 +113,7 @@ class PublicationDriver final : private PublisherClient {
   GroundSurvey& survey_;
   const DecommissionList& decommissions_;
   ArchiveMonitor& monitor_;
+  PublicationListener& listener_;
   StoredEntryTable<bool> predecessor_abandonments_{ledger_, RecordSection::kPredecessorAbandonment};
   const std::shared_ptr<ObjectStore> store_;
   std::unique_ptr<Publisher> publisher_;
@@ -120,12 +125,8 @@ class PublicationDriver final : private PublisherClient {
   Timer read_timer_{context_.loop, [this] {
                       for (const NodeId node : std::exchange(outdated_nodes_, {})) read_log(node);
                     }};
-  LedgerScan supply_scan_{context_.loop, ledger_,
-                          std::bind_front(&PublicationDriver::supply_failed_pushes, this)};
-  LedgerScan entry_scan_{context_.loop, ledger_,
-                         std::bind_front(&PublicationDriver::handle_entry_change, this)};
-  LedgerScan loss_scan_{context_.loop, ledger_,
-                        std::bind_front(&PublicationDriver::track_lost_predecessor, this)};
+  // Only faults and changes of the fleet start these scans.
+  LedgerScan entry_scan_{context_.loop, ledger_, std::bind_front(&PublicationDriver::review_entry, this)};
   LedgerScan status_scan_{context_.loop, ledger_,
                           [this](CustodyEntry& entry) { statuses_.schedule_update(entry.id); }};
 };

@@ -41,13 +41,7 @@ SpaceReserver::SpaceReserver(const NodeContext& context, FileSystem& file_system
       store_(store),
       ledger_(ledger),
       publisher_(publisher),
-      callbacks_(std::move(callbacks)) {
-  if (store.is_remote()) return;
-  using enum EntryEvent;
-  ledger.subscribe({kCreated, kManifestChanged, kRangesStored, kRangesDropped},
-                   std::bind_front(&SpaceReserver::update_push, this));
-  ledger.release_observers.add_observer(std::bind_front(&SpaceReserver::remove_push, this));
-}
+      callbacks_(std::move(callbacks)) {}
 
 SpaceReserver::QueueKey SpaceReserver::get_queue_key(const Manifest& manifest) {
   return {manifest.orbital_node, manifest.stream, manifest.position.chain};
@@ -198,6 +192,7 @@ void SpaceReserver::update_blockages(std::map<TransferId, Error> blockages) {
 
 // A payload that has data on the store's disk is reserved, also after a restart.
 void SpaceReserver::update_push(const CustodyEntry& entry) {
+  if (store_.is_remote()) return;
   if (entry.direction != Direction::kPush || !entry.manifest) return;
   if (entry.is_closed()) return remove_push(entry);
   const CustodyStore& store = context_.store;

@@ -20,6 +20,8 @@ class SpaceReserver {
   SpaceReserver(const NodeContext& context, FileSystem& file_system, const ObjectStore& store, Ledger& ledger,
                 const Publisher& publisher, Callbacks callbacks);
 
+  void update_push(const CustodyEntry& entry);
+  void remove_push(const CustodyEntry& entry);
   bool admit_fragment(const PayloadDescriptor& descriptor);
   const std::vector<PausedPushes>& get_paused_pushes() const { return paused_pushes_; }
   const Error* find_blockage(const TransferId& id) const;
@@ -62,10 +64,8 @@ class SpaceReserver {
                                                 Budget& budget) const;
   void update_pauses();
   void update_blockages(std::map<TransferId, Error> blockages);
-  void update_push(const CustodyEntry& entry);
   void add_push(Queue& queue, const PushKey& key, const Space& space, bool has_reservation);
   bool erase_push(Queue& queue, const PushKey& key);  // Returns whether the push had a reservation.
-  void remove_push(const CustodyEntry& entry);
 
   const NodeContext& context_;
   FileSystem& file_system_;

@@ -87,7 +87,6 @@ SpillCleaner::SpillCleaner(const NodeContext& context, PeerTable& peers, Catalog
       job_(context.loop, context.problems,
            {.subject = "spill cleanup", .action = "remove the chunks of final transfers below spill/"},
            [this] { return prepare_cleanup(); }) {
-  peers.ownership_observers.add_observer([this] { schedule_cleanup(); });
   schedule_cleanup();
 }
 

@@ -52,7 +52,8 @@ bool ClaimRevoker::is_repair_due(NodeId custodian, Duration ground_silence) cons
       *compute_transmission_time(bypass_.get_exclusive_bytes(custodian) - stranded_bytes, rate);
   const Duration silence =
       is_cut_off ? ground_silence : std::min(ground_silence, peers_.get_silence(custodian));
-  return silence >= compute_repair_timeout(estimate_pass_duration(context_, context_.self), resend_time, *compute_transmission_time(stranded_bytes, rate));
+  return silence >= compute_repair_timeout(estimate_pass_duration(context_, context_.self), resend_time,
+                                           *compute_transmission_time(stranded_bytes, rate));
 }
 
 // The reply has just updated the gateway's claims, so what the custodian has forwarded is not sent again.

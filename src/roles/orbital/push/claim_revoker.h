@@ -6,7 +6,8 @@
 
 namespace obt {
 
-// The repair takes the link for both times. stranded_time is for ranges that the custodian has not acknowledged.
+// The repair takes the link for both times. stranded_time is for ranges that the custodian has not
+// acknowledged.
 Duration compute_repair_timeout(Duration pass_duration, Duration resend_time, Duration stranded_time);
 
 class ClaimRevoker {

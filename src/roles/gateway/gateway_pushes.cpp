@@ -1,0 +1,102 @@
+// GatewayRole's handlers for the events of a push. One that meets no fault takes this path:
+//
+// 1. Its fragments are stored: handle_entry_change(), then PublicationDriver::submit_to_publisher().
+// 2. StreamPublisher::advance_staging() starts a StagingTask, which decodes, verifies and writes its parts.
+// 3. NodePublisher::update_node() passes the staged files to PublicationLog::append_batch(), which creates
+// the
+//    intent, exposes them and creates the commit.
+// 4. PublicationDriver::handle_outcome() stores the final status, and calls handle_push_outcome().
+// 5. It then calls release_push(), which sends the final notices and leads to handle_entry_release(). For
+//    another gateway's commit, ReleaseGate first reads the store.
+#include "roles/gateway/gateway_role.h"
+#include "roles/station/push/survey_responder.h"
+
+namespace obt {
+
+void GatewayRole::connect_pushes() {
+  using enum EntryEvent;
+  agent_.ledger.subscribe(kHoldingEvents | EntryEvents{kCreated},
+                          std::bind_front(&FailureDetector::evaluate_entry, &failures_));
+  agent_.ledger.subscribe({kCreated, kManifestChanged, kRangesStored, kRangesDropped, kRequestChanged},
+                          std::bind_front(&GatewayRole::handle_entry_change, this));
+  agent_.ledger.release_observers.add_observer(std::bind_front(&GatewayRole::handle_entry_release, this));
+  agent_.receiver.invalid_signature_observers.add_observer(
+      std::bind_front(&GatewayRole::handle_invalid_signature, this));
+  agent_.peers.disk_failure_observers.add_observer([this](NodeId) { failures_.evaluate_all_entries(); });
+  sources_.report_observers.add_observer(std::bind_front(&GatewayRole::handle_source_report, this));
+  sources_.knowledge_observers.add_observer(std::bind_front(&GatewayRole::handle_source_knowledge, this));
+  statuses_.update_observers.add_observer(std::bind_front(&ChainService::handle_status, &chains_));
+  statuses_.final_observers.add_observer(std::bind_front(&GatewayRole::handle_final_status, this));
+  statuses_.issue_receipt = std::bind_front(&GatewayRole::issue_receipt, this);
+  serve_survey_queries(agent_.context, agent_.router, agent_.ledger);
+}
+
+void GatewayRole::handle_entry_change(CustodyEntry& entry) {
+  const TransferId id = entry.id;
+  publication_.handle_entry_change(entry);  // It may release the entry.
+  if (CustodyEntry* remaining = agent_.ledger.find_entry(id)) space_.update_push(*remaining);
+}
+
+void GatewayRole::handle_source_report(NodeId orbital_node) {
+  const BootId boot_id = sources_.get_boot_id(orbital_node);
+  // A restated outcome passes every chain before the head, so the running one must be linked first.
+  if (chains_.is_history_known(orbital_node, boot_id)) reconciler_.handle_report(orbital_node);
+  bases_.send_requests(orbital_node);
+  pulls_.handle_report(orbital_node, boot_id);
+}
+
+void GatewayRole::handle_source_knowledge(CustodyEntry& entry) {
+  failures_.evaluate_entry(entry);
+  statuses_.schedule_update(entry.id);
+  if (entry.direction == Direction::kPull) agent_.ledger.raise_event(entry, EntryEvent::kRequestChanged);
+}
+
+void GatewayRole::handle_invalid_signature(NodeId custodian, CustodyEntry& entry) {
+  survey_.handle_invalid_signature(entry);
+  failures_.record_invalid_signature(custodian, entry);
+}
+
+void GatewayRole::handle_failure_change(CustodyEntry& entry) {
+  publication_.handle_failure_change(entry);
+  commands_.update_command(entry);
+}
+
+void GatewayRole::handle_space_blockage(const TransferId& id, const std::optional<Error>& error) {
+  report_store_error(agent_.context.problems, "the payload of " + to_string(id), error);
+  statuses_.schedule_updates();
+  if (const CustodyEntry* entry = agent_.ledger.find_entry(id)) {
+    handle_store_blockage(
+        *entry, error ? std::optional(Reason{ReasonCode::kStoreUnavailable, error->what()}) : std::nullopt);
+  }
+}
+
+void GatewayRole::handle_discarded_ranges(const CustodyEntry& entry) {
+  for (const auto& [peer, progress] : entry.peers) agent_.signals.schedule_signal(peer, entry.id);
+}
+
+void GatewayRole::handle_final_status(const TransferStatus& status) {
+  chains_.handle_status(status);
+  spill_cleaner_.handle_outcome(status.id);
+}
+
+void GatewayRole::handle_push_outcome(const PublicationOutcome& outcome) {
+  if (outcome.state == TransferState::kRecovered) recovered_files_.schedule_listing();
+  bases_.handle_outcome(outcome);
+}
+
+std::optional<Receipt> GatewayRole::issue_receipt(const TransferStatus& status) {
+  const NodeId node = status.orbital_node;
+  if (!publication_.get_release_gate().has_valid_outcomes()) return std::nullopt;
+  return archive_monitor_.get_receipt(status.direction == Direction::kPull && agent_.context.is_orbital(node)
+                                          ? pulls_.get_log_key(node)
+                                          : format_log_key(status.direction, agent_.context.get_name(node)));
+}
+
+void GatewayRole::handle_entry_release(const CustodyEntry& entry) {
+  failures_.remove_entry(entry);
+  space_.remove_push(entry);
+  chains_.remove_entry(entry);
+  bases_.remove_entry(entry);
+}
+
+}  // namespace obt
