@@ -60,6 +60,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--gateway-storage", help="the gateway's storage_bytes; larger payloads spill")
     parser.add_argument("--s3-latency-ms", type=float, default=0)
     parser.add_argument("--s3-request-rate", type=float, default=float("inf"), help="in MB/s")
+    parser.add_argument(
+        "--s3-total-rate", type=float, default=float("inf"), help="in MB/s, both ways together"
+    )
     parser.add_argument("--data-directory", type=Path, default=REPOSITORY / "build", help="selects the disk")
     parser.add_argument("--sender-directory", type=Path, help="selects another disk for the other nodes")
     return parser.parse_args()
@@ -121,7 +124,12 @@ class Fleet(ExitStack):
         health_check = ["curl", "--fail", "--noproxy", "*", f"http://{address}/minio/health/cluster"]
         wait_until(lambda: subprocess.run(health_check, capture_output=True).returncode == 0)
         port = int(address.partition(":")[2])
-        self.relay = S3Relay(port, self.arguments.s3_latency_ms / 1e3, self.arguments.s3_request_rate * 1e6)
+        self.relay = S3Relay(
+            port,
+            self.arguments.s3_latency_ms / 1e3,
+            self.arguments.s3_request_rate * 1e6,
+            self.arguments.s3_total_rate * 1e6,
+        )
         return f'store = "s3://bucket/fleet"\nendpoint = "http://127.0.0.1:{self.relay.server_address[1]}"\n'
 
     def start_fleet(self) -> None:

@@ -13,6 +13,32 @@ bool may_use_reserve(const std::string& key) {
          root == kLogNodesKey;
 }
 
+// Counts each part of an upload as a success, so that a store which takes only parts is not taken for dead.
+class CountedUploadWriter final : public ObjectWriter {
+ public:
+  CountedUploadWriter(std::unique_ptr<ObjectWriter> writer, std::atomic<std::uint64_t>& success_count)
+      : writer_(std::move(writer)), success_count_(success_count) {}
+
+  void write_part(std::size_t part_index, std::uint64_t offset, ByteView bytes) override {
+    writer_->write_part(part_index, offset, bytes);
+    ++success_count_;
+  }
+  bool needs_ordered_parts() const override { return writer_->needs_ordered_parts(); }
+  bool link_file(FileSystem& file_system, const Path& path) override {
+    return writer_->link_file(file_system, path);
+  }
+  void set_final_size(std::uint64_t size_bytes) override { writer_->set_final_size(size_bytes); }
+  Bytes save_state() override { return writer_->save_state(); }
+  bool resume_staging(const std::string& staging_name, ByteView state) override {
+    return writer_->resume_staging(staging_name, state);
+  }
+  StagedObject finish_object() override { return writer_->finish_object(); }
+
+ private:
+  const std::unique_ptr<ObjectWriter> writer_;
+  std::atomic<std::uint64_t>& success_count_;
+};
+
 }  // namespace
 
 void GuardedStore::refuse_access(StoreAccess access, std::string cause) {
@@ -180,7 +206,9 @@ std::unique_ptr<ObjectWriter> GuardedStore::begin_object(const std::string& stag
   return run_operation(
       [&] {
         check_staging_is_allowed(descriptor);
-        return store_->begin_object(staging_name, descriptor);
+        std::unique_ptr<ObjectWriter> writer = store_->begin_object(staging_name, descriptor);
+        if (is_remote()) writer = std::make_unique<CountedUploadWriter>(std::move(writer), success_count_);
+        return writer;
       },
       StoreAccess::kWrite);
 }

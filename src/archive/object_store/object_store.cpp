@@ -46,20 +46,28 @@ StagedObject ObjectStore::stage_copy(const std::string& staging_name, const Obje
   const std::unique_ptr<ObjectWriter> writer = begin_object(staging_name, descriptor);
   writer->set_final_size(size_bytes);
   const std::uint64_t part_bytes = compute_part_bytes(size_bytes);
-  std::atomic<std::uint64_t> next_offset = 0;
-  run_jobs(std::vector<BlockingJob>(kConcurrentPartCount, [&] {
-    for (std::uint64_t offset = 0; (offset = next_offset.fetch_add(part_bytes)) < size_bytes;) {
+  std::vector<BlockingJob> jobs;
+  for (std::uint64_t offset = 0; offset < size_bytes; offset += part_bytes) {
+    jobs.emplace_back([&, offset] {
       const Buffer part = Buffer::allocate(std::min(part_bytes, size_bytes - offset));
       read_range(source.descriptor.key, offset, part.get_view());
       writer->write_part(offset / part_bytes, offset, part.get_view());
-    }
-  }));
+    });
+  }
+  run_limited_jobs(jobs, kConcurrentPartCount);
   run_jobs(writer->begin_unpacking());
   return writer->finish_object();
 }
 
 void ObjectStore::run_jobs(std::span<const BlockingJob> jobs) {
   for (const BlockingJob& job : jobs) job();
+}
+
+void ObjectStore::run_limited_jobs(std::span<const BlockingJob> jobs, std::size_t concurrency) {
+  std::atomic<std::size_t> next_index = 0;
+  run_jobs(std::vector<BlockingJob>(std::min(jobs.size(), concurrency), [&] {
+    for (std::size_t index = next_index++; index < jobs.size(); index = next_index++) jobs[index]();
+  }));
 }
 
 RangeReader ObjectStore::open_range_reader(const ObjectDescriptor& descriptor) {

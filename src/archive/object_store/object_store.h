@@ -144,6 +144,8 @@ class ObjectStore {
   // Runs jobs that call this store, concurrently if their time is mostly latency. If jobs throw, it throws
   // one of their errors once none is running.
   virtual void run_jobs(std::span<const BlockingJob> jobs);
+  void run_limited_jobs(std::span<const BlockingJob> jobs,
+                        std::size_t concurrency);  // At most that many at once.
 
   // The remaining methods do not block.
   virtual LogRegistry* find_log_registry() { return nullptr; }  // A gateway's archive has one.

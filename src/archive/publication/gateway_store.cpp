@@ -127,9 +127,12 @@ bool is_disk_shared(const CustodyStore& store) {
   return gateway_store != nullptr && gateway_store->is_disk_shared();
 }
 
+bool would_spill(const CustodyStore& gateway_store, const PayloadDescriptor& descriptor) {
+  return !dynamic_cast<const GatewayStore&>(gateway_store).fits_locally(descriptor);
+}
+
 bool would_use_store_disk(const CustodyStore& gateway_store, const PayloadDescriptor& descriptor) {
-  const auto& store = dynamic_cast<const GatewayStore&>(gateway_store);
-  return store.is_disk_shared() || !store.fits_locally(descriptor);
+  return is_disk_shared(gateway_store) || would_spill(gateway_store, descriptor);
 }
 
 std::uint64_t compute_gateway_credit(const CustodyStore& store) {

@@ -20,6 +20,7 @@ std::unique_ptr<CustodyStore> open_gateway_store(
 // Call it once the object store is known to be the archive. gateway_store is from open_gateway_store().
 void restore_spilled_payloads(CustodyStore& gateway_store, const DiskIntegrity::ScrubObserver& observer);
 
+bool would_spill(const CustodyStore& gateway_store, const PayloadDescriptor& descriptor);
 // Whether a fragment of that payload would take space of the object store, on a shared disk or as a spill.
 bool would_use_store_disk(const CustodyStore& gateway_store, const PayloadDescriptor& descriptor);
 

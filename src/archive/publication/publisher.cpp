@@ -154,6 +154,8 @@ std::map<std::string, std::uint64_t> Publisher::list_log_ends() const {
   return ends;
 }
 
+bool Publisher::is_store_saturated() const { return context_->bulk_queue.is_saturated(); }
+
 Obstacle Publisher::find_obstacle(const TransferId& id) const {
   const StreamPublisher* stream = find_stream(id);
   return stream ? stream->find_obstacle(id) : Obstacle{};

@@ -155,6 +155,7 @@ class Publisher {
   std::vector<TransferId> list_missing_ids() const;
   // The object store error after which the transfer's staging or its node's log is being retried.
   std::optional<std::string> find_error(const TransferId& id) const;
+  bool is_store_saturated() const;  // Whether staging is, or just was, behind the arriving data.
   // Whether the initial nodes' decisions from before its creation are reported.
   bool has_read_logs() const { return unread_nodes_.empty(); }
 

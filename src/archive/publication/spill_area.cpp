@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kBatchInterval = 25ms;
 // Each running write takes a thread and three copies of its chunk.
 constexpr std::size_t kMaximumLocalWriteCount = 16;
-constexpr std::size_t kMaximumRemoteWriteCount = 64;
+constexpr std::size_t kMaximumRemoteWriteCount = 32;
+constexpr std::size_t kConcurrentChunkRemovalCount = 16;
 constexpr Duration kRetryDelay = 2s;
 constexpr Duration kProbeDelay = 200ms;
 constexpr ProblemKind kSpillBlocked{"publication_blocked", Severity::kCritical};
@@ -305,10 +306,11 @@ JobAttempt SpillArea::prepare_removal() {
   jobs.reserve(obsolete_chunks_.size());
   for (const SpillChunk& chunk : obsolete_chunks_)
     jobs.emplace_back([this, chunk] { object_store_.remove_record(chunk.format_key(key_)); });
-  return {[this, jobs = std::move(jobs)] { object_store_.run_jobs(jobs); },
-          [this, chunk_count = std::ssize(obsolete_chunks_)] {
-            obsolete_chunks_.erase(obsolete_chunks_.begin(), obsolete_chunks_.begin() + chunk_count);
-          }};
+  return {
+      [this, jobs = std::move(jobs)] { object_store_.run_limited_jobs(jobs, kConcurrentChunkRemovalCount); },
+      [this, chunk_count = std::ssize(obsolete_chunks_)] {
+        obsolete_chunks_.erase(obsolete_chunks_.begin(), obsolete_chunks_.begin() + chunk_count);
+      }};
 }
 
 // A smaller write, or a removal, succeeds also in a full store.

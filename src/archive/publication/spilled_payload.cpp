@@ -8,6 +8,8 @@
 namespace obt {
 namespace {
 
+constexpr std::size_t kConcurrentChunkReadCount = 2;  // For each of up to 40 staging jobs.
+
 struct ChunkRecord {
   ChainState begin_state{};
   std::vector<ChainState> inner_states;
@@ -118,7 +120,7 @@ std::map<std::uint64_t, Fragment> SpilledPayload::read_slices(Range range) const
     throw Error(ErrorCode::kMalformedData, "payload {} lacks ranges {}", to_string(descriptor_.id),
                 missing_ranges.to_string());
   }
-  store_.run_jobs(jobs);
+  store_.run_limited_jobs(jobs, kConcurrentChunkReadCount);
   return slices;
 }
 

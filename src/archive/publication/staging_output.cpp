@@ -11,11 +11,11 @@ constexpr std::uint64_t kMaximumQuickCopyBytes = 64 * kMebibyte;
 
 }  // namespace
 
-VerifiedParts StagingOutput::begin_writing(bool is_payload_complete, bool may_resume) {
+VerifiedParts StagingOutput::begin_writing(bool is_behind, bool may_resume) {
   std::optional<StagingProgress> progress = may_resume ? find_progress() : std::nullopt;
   const bool copies_base =
       progress ? progress->visible_writer_state.empty()
-               : store_.is_remote() && (is_payload_complete || content_.size_bytes <= kMaximumQuickCopyBytes);
+               : store_.is_remote() && (is_behind || content_.size_bytes <= kMaximumQuickCopyBytes);
   first_writer_ = create_writer(staging_name_, first_);
   if (has_base() && !copies_base)
     visible_writer_ = create_writer(format_visible_staging_name(staging_name_), visible_);

@@ -28,8 +28,9 @@ class StagingOutput final : public PartWriter {
         visible_(std::move(visible)),
         first_(std::move(first)) {}
 
-  // Call it first. Returns the parts that it has taken over from an earlier process.
-  VerifiedParts begin_writing(bool is_payload_complete, bool may_resume);
+  // Call it first. Returns the parts that it has taken over from an earlier process. is_behind tells whether
+  // the payload is already whole, or the store saturated.
+  VerifiedParts begin_writing(bool is_behind, bool may_resume);
   std::vector<BlockingJob> take_resumption_jobs() {
     return collect_jobs(&ObjectWriter::take_resumption_jobs);
   }

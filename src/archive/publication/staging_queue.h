@@ -18,9 +18,11 @@ inline constexpr std::uint64_t kMeanStagingJobBytes = 16 * kMebibyte;  // Fewer 
 // Half of WorkLane::kRequest, so that log records, shard reads and large files never queue behind them.
 inline constexpr std::size_t kMaximumRunningSmallUploadJobs = 128;
 
-// Higher priorities go first. Within one, a small file overtakes a large one for a bounded time.
+// Higher priorities go first. Within one, whole payloads do, because only they can become visible. A small
+// file overtakes a large one for a bounded time.
 struct StagingRank {
   std::int64_t negated_priority = 0;
+  bool is_payload_incomplete = false;
   MonotonicTime nominal_finish_time;
   NodeId orbital_node = kNoNode;
 
@@ -41,6 +43,9 @@ class StagingQueue {
   // Add it to the start time of the node's next file, so that other nodes' files overtake that node's
   // backlog.
   Duration get_backlog_delay(NodeId orbital_node) const;
+  // Whether it has had no room for a further job for a second, within the last few. Those cover the requests
+  // between a file's last part and its release.
+  bool is_saturated() const;
   std::size_t get_maximum_running_job_count() const { return maximum_running_job_count_; }
 
  private:
@@ -50,6 +55,8 @@ class StagingQueue {
     std::uint64_t memory_bytes = 0;
   };
 
+  bool has_room() const;
+  bool has_been_full() const;
   void start_jobs();
 
   EventLoop& loop_;
@@ -59,6 +66,8 @@ class StagingQueue {
   std::map<NodeId, std::int64_t> waiting_job_counts_;
   std::size_t running_job_count_ = 0;
   std::uint64_t running_memory_bytes_ = 0;
+  std::optional<MonotonicTime> full_time_;  // Since when it has had no room.
+  std::optional<MonotonicTime> saturation_end_time_;
 };
 
 }  // namespace obt

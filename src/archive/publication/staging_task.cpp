@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/publication/gateway_store.h"
 #include "archive/publication/part_writer.h"
 #include "base/core/rounding.h"
 #include "format/content/tar_packer.h"
@@ -123,6 +124,8 @@ void StagingTask::start_first_job() {
   const bool is_payload_complete = get_readable_ranges().contains_range({0, content_.payload_bytes});
   // A resent base replaces an unreadable one, which may be the last copy until the payload is complete.
   if (is_resent_base_ && !is_payload_complete) return;
+  const bool is_behind = is_payload_complete || queue_.is_saturated() ||
+                         is_payload_spilled(environment_.store, std::get<TransferId>(source_));
   const MonotonicTime now = environment_.loop.get_time();
   std::erase_if(known_base_damage_,
                 [&](const auto& item) { return now - item.second.second >= kBaseDamageLifetime; });
@@ -130,8 +133,8 @@ void StagingTask::start_first_job() {
     base_damage_ = known_base_damage_.at(content_.base->sha256).first;
   submit_job(
       JobKind::kRequest, Phase::kParts,
-      [this, is_payload_complete, reader = open_reader()] {
-        if (open_base()) begin_object(reader.get(), is_payload_complete);
+      [this, is_behind, reader = open_reader()] {
+        if (open_base()) begin_object(reader.get(), is_behind);
       },
       [this] {
         record_base_damage();
@@ -203,8 +206,11 @@ void StagingTask::submit_job(JobKind kind, Phase next_phase, BlockingJob job,
 
 void StagingTask::submit_work(JobKind kind, BlockingJob job, EventLoop::Completion completion,
                               std::uint64_t memory_bytes) {
-  if (kind == JobKind::kBulk || is_small_upload_)
-    return queue_.submit_work(rank_, std::move(job), std::move(completion), memory_bytes);
+  if (kind == JobKind::kBulk || is_small_upload_) {
+    StagingRank rank = rank_;
+    rank.is_payload_incomplete = !get_readable_ranges().contains_range({0, content_.payload_bytes});
+    return queue_.submit_work(rank, std::move(job), std::move(completion), memory_bytes);
+  }
   environment_.loop.submit_work(WorkLane::kRequest, std::move(job), std::move(completion));
 }
 
@@ -382,7 +388,7 @@ bool StagingTask::open_base() {
 
 // The link precedes verification, so that the object store notices any write after it. The payload of another
 // transfer is copied, because a user who edits one visible file must not change a second.
-void StagingTask::begin_object(const PayloadReader* reader, bool is_payload_complete) {
+void StagingTask::begin_object(const PayloadReader* reader, bool is_behind) {
   if (is_resent_base_) verify_or_remove_base(object_store_, descriptor_, content_.size_bytes);
   if (object_store_.is_remote() && descriptor_.key.starts_with("objects/"))
     check_sequence_is_free(object_store_, descriptor_.key);
@@ -392,7 +398,7 @@ void StagingTask::begin_object(const PayloadReader* reader, bool is_payload_comp
           ? descriptor_
           : bases_.prepare_retention(descriptor_, retained_sequence_, content_.size_bytes));
   resumed_parts_ = output->begin_writing(
-      is_payload_complete, /*may_resume=*/content_.size_bytes >= kMinimumProgressBytes && uses_pipeline());
+      is_behind, /*may_resume=*/content_.size_bytes >= kMinimumProgressBytes && uses_pipeline());
   free_bytes_ = output->measure_free_bytes();
   std::ranges::move(output->take_resumption_jobs(), std::back_inserter(resumption_jobs_));
   output_ = std::move(output);
@@ -408,7 +414,7 @@ void StagingTask::begin_object(const PayloadReader* reader, bool is_payload_comp
 
 void StagingTask::write_small_file(const std::shared_ptr<PayloadReader>& reader,
                                    std::uint64_t reserved_bytes) {
-  begin_object(reader.get(), /*is_payload_complete=*/true);
+  begin_object(reader.get(), /*is_behind=*/true);
   const Range payload_range{0, content_.payload_bytes};
   if (content_.compression == Compression::kNone) check_verbatim_content();
   if (!reader ||

@@ -87,7 +87,7 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
 
   // These run on worker threads.
   bool open_base();
-  void begin_object(const PayloadReader* reader, bool is_payload_complete);
+  void begin_object(const PayloadReader* reader, bool is_behind);
   void write_small_file(const std::shared_ptr<PayloadReader>& reader, std::uint64_t reserved_bytes);
   void check_verbatim_content() const;
   void finish_object();

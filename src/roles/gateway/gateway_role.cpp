@@ -213,6 +213,7 @@ void GatewayRole::set_priority(const TransferId& id, std::int32_t priority, Stat
 
 void GatewayRole::complete_status(NodeId peer, PeerStatus& status) const {
   status.paused_pushes = space_.get_paused_pushes();
+  std::ranges::copy(spill_gate_.get_paused_pushes(), std::back_inserter(status.paused_pushes));
   if (!agent_.context.is_station(peer)) return;
   status.service = command_log_.get_service(agent_.context.get_name(peer), peer);
   std::ranges::copy(eta_corrector_.get_unreachable_stations(),

@@ -22,6 +22,7 @@
 #include "roles/gateway/push/recovered_files.h"
 #include "roles/gateway/push/space_reserver.h"
 #include "roles/gateway/push/spill_cleaner.h"
+#include "roles/gateway/push/spill_gate.h"
 #include "roles/node/node_role.h"
 #include "roles/station/push/copy_rebuilder.h"
 
@@ -56,7 +57,7 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener {
  private:
   bool admit_manifest(const Manifest&) override { return true; }
   bool admit_fragment(NodeId, const PayloadDescriptor& descriptor, Range) override {
-    return space_.admit_fragment(descriptor);
+    return spill_gate_.admit_fragment(descriptor) && space_.admit_fragment(descriptor);
   }
   bool is_released(const TransferId& id) const override { return publication_.has_outcome(id); }
   void prepare_reply(const std::vector<TransferId>& ids, const std::function<void()>& callback) override {
@@ -166,6 +167,8 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener {
   VanishedFileMonitor vanished_files_;
   PublicationDriver publication_;
   SpaceReserver space_;
+  SpillGate spill_gate_{agent_.context, agent_.ledger, publication_.get_publisher(),
+                        [this] { agent_.signals.broadcast_status(); }};
   OutcomeReconciler reconciler_;
   ChainService chains_{agent_.context,
                        agent_.router,

@@ -25,7 +25,8 @@ void WriteWatchdog::check_disk() {
   const MonotonicTime now = context_.get_time();
   if (!commit_start_time_ && std::exchange(has_uncommitted_changes_, false)) {
     commit_start_time_ = now;
-    context_.store.request_commit([this] { commit_start_time_.reset(); });
+    // A slow spill shows the load of the store, which every other gateway has too.
+    context_.store.request_local_commit([this] { commit_start_time_.reset(); });
   }
   const bool is_full = context_.store.get_available_disk_bytes() < kMaximumSegmentBytes;
   if (is_full || (commit_start_time_ && now - *commit_start_time_ >= kCommitTimeout))
@@ -40,9 +41,8 @@ void WriteWatchdog::check_disk() {
     const Path& directory = context_.cluster.get_node(context_.self).data_directory;
     context_.problems.report_problem(
         kDiskUnwritable,
-        {.message =
-             fmt::format("the disk of data_directory={} {}", directory.string(),
-                         is_full ? "is full" : "completes no commit, or the store takes no spilled data"),
+        {.message = fmt::format("the disk of data_directory={} {}", directory.string(),
+                                is_full ? "is full" : "completes no commit"),
          .remedy = "Free space on that disk, or repair it. Other gateways take over meanwhile."});
   }
   writability_observers.notify_observers();

@@ -42,6 +42,32 @@ TEST(StagingQueueTest, SmallAndUrgentFilesOvertakeWithoutStarvingALargeOne) {
   EXPECT_LT(checkpoint, rank_file(kMebibyte, 1h));
 }
 
+TEST(StagingQueueTest, WholePayloadOvertakesAnOlderIncompleteOneOfEqualPriority) {
+  StagingRank incomplete = rank_file(kGibibyte, 0s);
+  incomplete.is_payload_incomplete = true;
+  EXPECT_LT(rank_file(40 * kGibibyte, 1h), incomplete);
+  EXPECT_LT(incomplete, rank_file(kMebibyte, 0s, /*priority=*/-1));
+}
+
+TEST(StagingQueueTest, IsSaturatedOnlyDuringALastingBacklogAndShortlyAfterIt) {
+  VirtualScheduler scheduler;
+  SimulatedEventLoop loop(scheduler);
+  StagingQueue queue(loop, WorkLane::kArchive, /*maximum_running_job_count=*/1);
+  const MonotonicTime end_time = loop.get_time() + 1100ms;
+  EventLoop::Completion submit_job = [&](const std::optional<Error>&) {
+    if (loop.get_time() < end_time)
+      queue.submit_work(
+          {}, [] {}, submit_job);
+  };
+  submit_job(std::nullopt);
+  scheduler.run_for(900ms);
+  EXPECT_FALSE(queue.is_saturated());
+  scheduler.run_for(4s);
+  EXPECT_TRUE(queue.is_saturated());
+  scheduler.run_for(2s);
+  EXPECT_FALSE(queue.is_saturated());
+}
+
 TEST(StagingQueueTest, LateJobOfLowerRankDoesNotWaitForTheBacklog) {
   constexpr std::size_t kBacklogJobCount = 2000;
   VirtualScheduler scheduler;
