@@ -58,6 +58,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--mbps", type=int, default=10_000, help="the downlink rate")
     parser.add_argument("--cores", type=int, default=4, help="for the gateway alone")
     parser.add_argument("--gateway-storage", help="the gateway's storage_bytes; larger payloads spill")
+    parser.add_argument("--orbital-storage", help="the orbital nodes' storage_bytes; a base needs half of it")
     parser.add_argument("--s3-latency-ms", type=float, default=0)
     parser.add_argument("--s3-request-rate", type=float, default=float("inf"), help="in MB/s")
     parser.add_argument(
@@ -145,8 +146,9 @@ class Fleet(ExitStack):
             text += f"data_directory = {json.dumps(str(data_directory))}\n"
             text += f'listen = "{addresses.pop()}"\napi = "{addresses.pop()}"\n'
             text += "backhaul_mbps = 40000\n" if name == "station" else ""
-            if name == "gateway" and self.arguments.gateway_storage:
-                text += f"storage_bytes = {json.dumps(self.arguments.gateway_storage)}\n"
+            limits = {"archive": self.arguments.gateway_storage, "orbital": self.arguments.orbital_storage}
+            if limits.get(role):
+                text += f"storage_bytes = {json.dumps(limits[role])}\n"
         (self.directory / "cluster.toml").write_text(text)
         start = datetime.now(UTC)
         contact = f"station,{start:%FT%TZ},{start + timedelta(days=1):%FT%TZ},{self.arguments.mbps},20"

@@ -82,3 +82,11 @@ cap, a destroyed gateway that alone held 40 GB would have delayed the repair by 
 delays its last fraction of a second of data by 2 minutes, unless an operator decommissions it.
 
 The longer timeout for a partitioned station was later replaced: see [sick-machines.md](sick-machines.md).
+
+## A small repair does not wait
+
+`benchmarks/fault_latency.py` showed what that cost means: a killed or paused station added 5.2 and 5.7 s to p99 with passes of 24 s, and would add 2 minutes with real ones.
+Each satellite waited a quarter of a pass for 82 kB, which its other link could send in 65 ms. Gateways added at most 0.43 s, because stations hold their data.
+
+The quarter of a pass exists to save link time, so it now applies only where there is some to save. A repair of at most 1 s and 1% of the pass starts after 1.25 s of silence.
+That is above the 1 s that the checker requires of an outage. A station that restarts more slowly now costs up to that much link time.

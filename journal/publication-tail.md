@@ -1,0 +1,77 @@
+# From the last byte to visible
+
+## Problem
+
+Release 0.4.0 wrote a checkpoint's base, read it back, copied it serially to the visible file, and read that back, all but the first after the last byte.
+On S3 it copied the base within the server. A file without a base still had its whole read-back at the end. So the delay grew with the size:
+20 s for 4 GB, and 59 s for 40 GB without a base.
+
+## Directory store
+
+| Option | Verdict |
+|---|---|
+| **Write each verified part to both files** | Chosen. It removes one read, one serial SHA-256 and one copy. |
+| **Read each part back right after its write** | Chosen for all but the first 32 MiB, so small files keep their read-back after the sync. |
+| Read back after each saved progress | The same guarantee, but with a second queue of jobs. |
+| Trust resumed parts | Nothing says what happened while no process ran. They are read again, beside the arriving parts. |
+
+The read-back at the end also noticed foreign writes to the staged file, and a staged file that was deleted and created again by the next write.
+`CheckedFile` keeps most of that. It records the modification stamp whenever its last running write ends, and compares it before the next one. A difference voids
+all earlier read-backs. While writes run they share one open file, so a replaced file misses them, and their read-back fails. What remains unnoticed is a foreign write,
+or silent damage, to a part that has been read back, during one of our own writes or without a new stamp. That equals damage just after publication, which `obt verify` finds.
+
+Three alternating runs on an idle machine, 2 GB, four cores, with the station holding the whole payload:
+
+| | Before | After |
+|---|---|---|
+| With a base: GB/s; over the disk's write rate | 0.33 to 0.36; 0.15 to 0.18 | 0.69 to 0.73; 0.31 to 0.40 |
+| Its CPU s/GB | 3.8 to 4.1 | 2.8 to 3.1 |
+| Without: GB/s; ratio | 0.84 to 0.92; 0.40 to 0.48 | 0.88 to 0.92; 0.39 to 0.50 |
+
+The ratios vary because the disk's measured rate does, from 1.8 to 2.4 GB/s.
+
+**The limit is not the write rate.** This device serves reads and writes from one queue: alone each reaches 6 to 7 GB/s from huge pages, and together 2.7 to 3.5 each.
+A file's byte crosses it 3.5 times (payload written 0.69 and read 0.81, file written and read back), or 5.5 times with a base. The device was busy for 80 to 90% of each run,
+at 4 GB/s in all. The target of 0.56 therefore needs the payload's read to go. A cache of arriving fragments would do that at a link's rate, but not
+in this benchmark, whose payload arrives faster than it is decoded; it was not built. The read-back is what the first promise rests on.
+
+| Smaller change | Gain by itself |
+|---|---|
+| Huge pages for the heap's unused end. `malloc` writes a header after each buffer, which had mapped a small page there. | The gateway's huge pages rose from 67% to 80% of its anonymous memory, and its write requests fell by a quarter. No change of the rate was measurable. |
+| Saving progress at most every 2 s | Flushes fell from about 730 to 435 for 2 GB. |
+
+The profile has nothing left to remove: SHA-256 in 16 lanes 32%, decoding 29%, CRCs 13%, and the kernel the rest.
+
+**A wrong guess:** that the partial blocks at the parts' edges were the cost, because their buffered writes took the most time under `strace`. They only wait in the device's queue like every other request.
+
+## S3
+
+| Option | Uploads | Server writes | After the last byte |
+|---|---|---|---|
+| Upload the base and copy it | 1 | 2 | The whole copy |
+| Upload both | 2 | 2 | Two completions |
+| Upload parts as temporary objects, and copy each to both | 1 | 3 | Two completions |
+| Publish first, and copy the base later | 1 | 2 | One completion. But visible must imply retained ([delta-bases.md](delta-bases.md)). |
+
+The first two are both used. A gateway that keeps up with its link has bandwidth to spare, and uploads both. One that is behind (the payload is already whole
+or spilled, or the store is saturated) copies, and so does a file of at most 64 MiB.
+
+**2.5 times rclone is missed.** MinIO takes 3 CPU s/GB for each write, copied or uploaded: 4.1 s/GB with rclone's upload and its start, and 10.2 to 10.7 once the checkpoint had followed.
+Its eight cores, which the station shares, so allow 1.3 GB/s for a base, and the target is about 1.7. Only one write for each byte would reach it.
+
+## Not solved
+
+An uncompressed file is linked into a directory store and hashed after its last byte, because only a link that precedes the hash shows later writes. That takes one read of the file.
+
+## 1 TB
+
+A sparse file of zeros went through all three roles, with a preloaded `pwrite` that leaves holes for zeros. Each node was killed and restarted once. One run each, on a busy machine.
+
+| Peak MiB: satellite; station; gateway | | Journals, MB | Start-up, s |
+|---|---|---|---|
+| 4 GB, compressed | 91; 31; 199 | 4 | 0.06 to 0.09 |
+| 1 TB, compressed to 65 MB | 128; 107; 353 | 4 to 7 | 0.10 to 0.22 |
+| 4 GB, uncompressed | 208; 146; 67 | 4 to 8 | 0.11 to 0.36 |
+| 100 GB, uncompressed | 206; 148; 82 | 4 to 15 | 0.10 to 0.23 |
+
+Nothing needed a fix. The gateway's parts have 128 MiB at 1 TB, so its memory budget lets only two jobs run. The restart at 50% decoded almost nothing again.
