@@ -107,7 +107,8 @@ std::vector<Bytes> create_seed_inputs() {
 }
 
 void run_fuzz_input(ByteView input) {
-  const int selector = input.front() % kSelectorCount;
+  // Only one value selects kShard, which is the slowest by far.
+  const int selector = input.front() == kShard ? kShard : 1 + (input.front() - 1) % (kSelectorCount - 1);
   input = input.subspan(1);
   Bytes output(kSeedBytes);
   if (selector == kShard && !input.empty()) check_shard(input);

@@ -3,17 +3,15 @@
 extern "C" {
 #include <libbz3.h>
 }
-#include <unistd.h>
 #include <zstd.h>
 
 #include <algorithm>
-#include <condition_variable>
 #include <cstring>
-#include <mutex>
 
 #include "base/core/error.h"
 #include "base/core/parallel_jobs.h"
 #include "base/core/units.h"
+#include "format/content/payload/codec_memory.h"
 
 namespace obt {
 namespace {
@@ -26,7 +24,7 @@ constexpr int kSampleLevel = 1;
 constexpr int kZstdLevel = 3;
 constexpr std::size_t kMinimumBzip3StateBytes = 65 * kKibibyte;
 constexpr std::uint64_t kBzip3ThreadMemoryBytes = 256 * kMebibyte;  // 8 times the largest block.
-constexpr std::size_t kMaximumSmallBzip3BlockBytes = kMebibyte;     // Such a block needs no Bzip3Permit.
+constexpr std::size_t kMaximumSmallBzip3BlockBytes = kMebibyte;     // Such a block needs no reservation.
 
 std::size_t compress_into(MutableByteView output, ByteView bytes, int level) {
   // It keeps no context, because each API connection has a thread, and a context takes over 1 MiB.
@@ -35,38 +33,24 @@ std::size_t compress_into(MutableByteView output, ByteView bytes, int level) {
   return size;
 }
 
-// Waits while count_bzip3_threads() others exist.
-class Bzip3Permit {
- public:
-  Bzip3Permit() {
-    std::unique_lock lock(mutex);
-    release_condition.wait(lock, [] { return count < count_bzip3_threads(); });
-    ++count;
-  }
-  Bzip3Permit(const Bzip3Permit&) = delete;
-  ~Bzip3Permit() {
-    const std::scoped_lock lock(mutex);
-    --count;
-    release_condition.notify_one();
-  }
-
- private:
-  static inline std::mutex mutex;
-  static inline std::condition_variable release_condition;
-  static inline int count = 0;
-};
+ResourcePool& get_bzip3_thread_pool() {
+  static ResourcePool pool(count_bzip3_threads());
+  return pool;
+}
 
 // bzip3 transforms a block in place.
 struct Bzip3Workspace {
   Bzip3Workspace(ByteView input, std::size_t block_bytes)
-      : permit(block_bytes > kMaximumSmallBzip3BlockBytes ? std::make_unique<Bzip3Permit>() : nullptr),
+      : reservation(block_bytes > kMaximumSmallBzip3BlockBytes
+                        ? std::make_unique<ResourcePool::Reservation>(get_bzip3_thread_pool(), 1)
+                        : nullptr),
         buffer(bz3_bound(std::max({input.size(), block_bytes, kMinimumBzip3StateBytes}))),
         state(bz3_new(std::max(block_bytes, kMinimumBzip3StateBytes)), bz3_free) {
     if (!state) throw Error(ErrorCode::kUnavailable, "no memory for a bzip3 block of {} bytes", block_bytes);
     std::ranges::copy(input, buffer.begin());
   }
 
-  std::unique_ptr<Bzip3Permit> permit;
+  std::unique_ptr<ResourcePool::Reservation> reservation;
   Bytes buffer;
   std::unique_ptr<bz3_state, decltype(&bz3_free)> state;
 };
@@ -122,8 +106,8 @@ void decompress_zstd(ByteView body, MutableByteView output) {
 }
 
 int count_bzip3_threads() {
-  const std::uint64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  return std::clamp(static_cast<int>(memory_bytes / 4 / kBzip3ThreadMemoryBytes), 1, count_usable_cores());
+  return std::clamp(static_cast<int>(get_codec_memory_bytes() / kBzip3ThreadMemoryBytes), 1,
+                    count_usable_cores());
 }
 
 std::optional<Bytes> compress_bzip3(ByteView bytes) {

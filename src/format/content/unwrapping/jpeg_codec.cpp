@@ -8,12 +8,14 @@
 
 #include "base/core/error.h"
 #include "base/core/units.h"
+#include "format/content/payload/codec_memory.h"
 
 namespace obt {
 namespace {
 
 constexpr std::size_t kMaximumJpegBytes = 12 * kMebibyte;
 constexpr std::array<std::uint8_t, 2> kJpegStartMarker = {0xff, 0xd8};
+constexpr std::uint64_t kEncoderBytesPerPixel = 40;
 
 // libjxl's time and memory follow the number of pixels.
 bool is_image_size_supported(std::uint64_t width, std::uint64_t height, std::size_t size_bytes) {
@@ -50,11 +52,12 @@ JpegExtent measure_jpeg(ByteView bytes) {
       continue;
     }
     if (marker == kEndOfImage && !frame.empty()) {
-      using boost::endian::load_big_u16;
+      const std::uint64_t width = boost::endian::load_big_u16(&frame[7]);
+      const std::uint64_t height = boost::endian::load_big_u16(&frame[5]);
+      const bool is_gray_or_color = frame[9] == 1 || frame[9] == 3;
       return {header_bytes, offset + 2,
-              (frame[9] == 1 || frame[9] == 3) &&
-                  is_image_size_supported(load_big_u16(&frame[7]), load_big_u16(&frame[5]),
-                                          offset + 2 - header_bytes)};
+              is_gray_or_color && is_image_size_supported(width, height, offset + 2 - header_bytes),
+              width * height};
     }
     if (marker < kBaselineFrame || marker == kStartOfImage || marker == kEndOfImage ||
         offset + kFrameHeaderBytes > bytes.size() || (marker >= kFirstMetadata && offset != header_bytes) ||
@@ -70,6 +73,8 @@ JpegExtent measure_jpeg(ByteView bytes) {
 std::optional<Bytes> encode_jpeg(ByteView image) {
   Bytes jpeg(kJpegStartMarker.size() + image.size());
   std::ranges::copy(image, std::ranges::copy(kJpegStartMarker, jpeg.begin()).out);
+  static ResourcePool memory(get_codec_memory_bytes());
+  const ResourcePool::Reservation reservation(memory, kEncoderBytesPerPixel * measure_jpeg(jpeg).pixel_count);
   const JxlEncoderPtr encoder = JxlEncoderMake(nullptr);
   JxlEncoderFrameSettings* settings = JxlEncoderFrameSettingsCreate(encoder.get(), nullptr);
   if (JxlEncoderStoreJPEGMetadata(encoder.get(), JXL_TRUE) != JXL_ENC_SUCCESS ||

@@ -13,6 +13,7 @@ struct JpegExtent {
   std::size_t header_bytes = 0;
   std::size_t size_bytes = 0;  // Of the file. If it is unsupported, as far as it was examined.
   bool is_supported = false;   // It is complete, and its time and memory are bounded.
+  std::uint64_t pixel_count = 0;
 };
 
 // `bytes` start with the first marker of a JPEG file.
