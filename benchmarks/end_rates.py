@@ -9,6 +9,7 @@ Each figure is of one run. The exit status is 1 if a target is missed.
 import argparse
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -264,6 +265,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if len(CORES) < MINIMUM_CORE_COUNT:
         parser.error(f"core_count={len(CORES)}; expected at least {MINIMUM_CORE_COUNT}")
+    if "s3" in arguments.cases and not all(map(shutil.which, ("minio", "rclone"))):
+        parser.error("the case s3 needs minio and rclone on PATH")
     return arguments
 
 

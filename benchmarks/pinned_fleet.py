@@ -45,7 +45,7 @@ class PinnedFleet(ExitStack):
             "HOME": str(self.directories["store"]),
             "AWS_EC2_METADATA_DISABLED": "true",
         }
-        self.addresses = {role: find_free_address(socket.SOCK_DGRAM) for role in ROLES}
+        self.addresses = {role: find_free_address(socket.SOCK_STREAM) for role in ROLES}
         self.downlink_mbps = self.uplink_mbps = UNLIMITED_MBPS
         self.link_tables = ""
         self.s3_endpoint = ""

@@ -62,6 +62,7 @@ the initial state to the signed digest, or else the file is hashed serially.
 | Encoder threads at nice 10; two or three of them; queues of 40 and 96 MiB | Idle: 0.55 to 0.78, against 0.64 to 0.74. No order held over three runs. |
 | A queue of 12 MiB, to stay in the L3 cache | 4.0 to 4.2 passes against 4.2 to 4.3, without a base copy. Not tried on an idle machine. |
 | `vpexpandd` in the decoder | 3%, for code outside Highway |
+| Preallocating the base copy | A test of buffered writes fell from 0.26 to 0.16 s/GB, which is 3% of a first push. It would need accounting, and a truncation. |
 | Direct writes for the base copy | Not built. With 1.69 writes for each byte, this disk would allow 0.7. |
 
 ## The limit that remains
@@ -81,9 +82,23 @@ no twins either, because it cannot read its staged payload back. It codes the fp
 A push of 32 GB from a pipe was refused for a full disk that its payload fitted. Its base copy had grown to the free space, although one above a
 quarter of the storage is deleted at the commit. It then discarded itself, and counted as 0 bytes during the seconds that the file system needed to free
 it. The push saw no space and no release in progress, and waited only 0.2 s. The copy now stops at the quarter, and counts until its removal is committed.
-This cause was found by reading the code, and a unit test forces that order.
+On a tmpfs of 1,200 MiB, a payload of 1.05 GB was refused twice before, and accepted twice after. A unit test forces the order.
 
 ## Interfaces
+
+`benchmarks/interface_times.py` on four idle cores, in seconds: the range of three runs of 0.4.0, then of this version.
+
+| Input | `push` | `verify` | `get` | `put` |
+|---|---|---|---|---|
+| 1 GB of random bytes | 0.69 to 0.71; 0.68 to 0.70 | 0.90 to 1.07; 0.39 to 0.46 | 2.25 to 2.40; 0.75 to 0.82 | 1.66 to 1.88; 0.70 to 0.81 |
+| 250 MB of text | 0.74 to 0.81; 0.69 to 0.81 | 0.23 to 0.32; 0.10 to 0.12 | 0.57 to 0.65; 0.21 to 0.27 | 2.9 to 3.7; 3.1 to 3.5 |
+| 1 GB of weights in four files | 1.27 to 1.71; 1.10 to 1.45 | 0.96 to 1.06; 0.42 to 0.45 | 3.02 to 3.08; 0.75 to 0.95 | 1.84 to 2.01; 0.97 to 1.14 |
+| 20,000 small files | 0.74 to 0.99; **0.97 to 1.14** | 0.48 to 0.52; **1.81 to 1.96** | 2.1 to 2.5; 1.65 to 1.75 | 1.19 to 1.34; **1.39 to 1.95** |
+
+The worst gap was `get` of a directory, which stored the archive and then copied each member. The pipeline alone had gained nothing there.
+The bold figures are regressions that I had caused and not foreseen. Slices read each small file with direct I/O, and now use the page cache as the
+serial path does. Small files crossed the Unix socket, probably in lockstep with its buffer of 208 KiB, and such a directory now has a plain body.
+`put` of text is bound by zstd's level 9.
 
 The CLI takes 19 to 22 ms before it does anything, and a small push adds 3. All of it is the loading of 58 shared libraries. Preloaded one at a time
 into `/bin/true`, libcurl with GnuTLS, Kerberos and LDAP takes 7.3 ms, libarchive with ICU 3.8, and OpenSSL 2.1. Highway 1.0.3 takes 5.1, mostly in an

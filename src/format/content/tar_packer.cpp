@@ -267,6 +267,14 @@ TarRangeReader::TarRangeReader(FileSystem& file_system, Path root)
   size_bytes_ += kTarTrailer.size();
 }
 
+// Like TarPacker, it reads small files through the page cache: each direct read would wait for the disk.
+std::size_t TarRangeReader::read_member(const TarEntry& entry, std::uint64_t offset,
+                                        MutableByteView bytes) const {
+  const Path path = root_ / entry.path;
+  if (entry.size_bytes >= kMinimumDirectFileBytes) return read_uncached(file_system_, path, offset, bytes);
+  return file_system_.open_file(path, OpenMode::kRead, CacheMode::kBuffered)->read_at(offset, bytes);
+}
+
 std::size_t TarRangeReader::read_at(std::uint64_t offset, MutableByteView bytes) const {
   const Range range{offset, std::clamp(size_bytes_, offset, offset + bytes.size())};
   // Returns the part of `bytes` from `offset` to `end`, and advances `offset`.
@@ -283,8 +291,7 @@ std::size_t TarRangeReader::read_at(std::uint64_t offset, MutableByteView bytes)
     if (const MutableByteView view = take_view(content_offset); !view.empty())
       std::copy_n(&header[offset - view.size() - header_offset], view.size(), view.data());
     const MutableByteView view = take_view(content_offset + entry.size_bytes);
-    if (!view.empty() && read_uncached(file_system_, root_ / entry.path,
-                                       offset - view.size() - content_offset, view) < view.size())
+    if (!view.empty() && read_member(entry, offset - view.size() - content_offset, view) < view.size())
       return offset - view.size() - range.begin;
   }
   std::ranges::fill(take_view(range.end), 0);

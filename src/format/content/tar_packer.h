@@ -81,6 +81,8 @@ class TarRangeReader {
   std::size_t read_at(std::uint64_t offset, MutableByteView bytes) const;
 
  private:
+  std::size_t read_member(const TarEntry& entry, std::uint64_t offset, MutableByteView bytes) const;
+
   FileSystem& file_system_;
   Path root_;
   std::map<std::uint64_t, TarEntry> entries_;  // By the offset of the header.

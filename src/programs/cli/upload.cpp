@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/platform/posix_file_system.h"
+#include "format/content/containers/tar_header.h"
 #include "format/content/tar_packer.h"
 #include "programs/cli/source_version.h"
 
@@ -100,7 +101,7 @@ class DirectoryReader {
     return size;
   }
 
-  bool is_local() const { return is_local_; }
+  bool is_local() const { return is_local_ && has_mostly_large_files(packer_); }
 
   void write_parts(const ByteSink& write_bytes, const FileRangeSink& write_file) const {
     write_archive_parts(packer_, write_bytes, write_file);
@@ -153,6 +154,15 @@ Upload open_directory_upload(const Path& path) {
 }
 
 }  // namespace
+
+bool has_mostly_large_files(const TarPacker& packer) {
+  std::uint64_t large_bytes = 0;
+  std::uint64_t other_bytes = 0;
+  for (const TarEntry& entry : packer.get_entries())
+    (entry.size_bytes >= kMinimumDirectFileBytes ? large_bytes : other_bytes) +=
+        kTarBlockBytes + entry.size_bytes;
+  return large_bytes > other_bytes;
+}
 
 void write_archive_parts(const TarPacker& packer, const ByteSink& write_bytes,
                          const FileRangeSink& write_file) {

@@ -19,6 +19,8 @@ struct Upload {
 
 Upload open_upload(const Path& path);  // "-" is standard input.
 
+// Otherwise a plain body is faster, because a Unix socket buffers little.
+bool has_mostly_large_files(const TarPacker& packer);
 // LocalSource::write_parts for a directory.
 void write_archive_parts(const TarPacker& packer, const ByteSink& write_bytes,
                          const FileRangeSink& write_file);

@@ -314,13 +314,13 @@ Upload CheckpointOutbox::open_data(const OutboxEntry& entry) const {
   if (file_system_.get_status(path).value_or(FileStatus()).is_directory) {
     const auto packer = std::make_shared<TarPacker>(file_system_, path);
     packer->set_executable_paths(entry.record.executable_paths);
-    return {
-        .is_directory = true,
-        .size_bytes = packer->compute_size_bytes(),
-        .source = [packer, source = packer->create_source()](MutableByteView bytes) { return source(bytes); },
-        .local_source = LocalSource{[packer](const ByteSink& write_bytes, const FileRangeSink& write_file) {
-          write_archive_parts(*packer, write_bytes, write_file);
-        }}};
+    Upload upload{.is_directory = true, .size_bytes = packer->compute_size_bytes()};
+    upload.source = [packer, source = packer->create_source()](MutableByteView bytes) {
+      return source(bytes);
+    };
+    if (has_mostly_large_files(*packer))
+      upload.local_source = {[packer](const auto&... sinks) { write_archive_parts(*packer, sinks...); }};
+    return upload;
   }
   const std::shared_ptr<File> file = file_system_.open_file(path, OpenMode::kRead, CacheMode::kBuffered);
   return {.size_bytes = file->get_size(),
@@ -361,6 +361,9 @@ Upload CheckpointOutbox::open_verified_data(const OutboxEntry& entry) const {
     if (size == 0 || (remaining_bytes == 0 && crc != expected_crc)) throw DamagedEntryError(change_error);
     return size;
   };
+  if (!is_on_local_file_system(run_read([&] { return open_source_file(get_data_path(entry.index)); }).get()))
+    upload.local_source.reset();
+  if (!upload.local_source) return upload;
   upload.local_source = {
       .write_parts = [=, write_parts = upload.local_source->write_parts](
                          const auto&... sinks) { run_read([&] { write_parts(sinks...); }); },
@@ -369,8 +372,6 @@ Upload CheckpointOutbox::open_verified_data(const OutboxEntry& entry) const {
             if (crc != expected_crc) throw DamagedEntryError(change_error);
           },
       .needs_crc = true};
-  if (!is_on_local_file_system(open_source_file(get_data_path(entry.index)).get()))
-    upload.local_source.reset();
   return upload;
 }
 
