@@ -86,7 +86,10 @@ void SparseBytes::patch_page(std::uint64_t offset, ByteView bytes) {
   std::shared_ptr<Page> new_page = std::make_shared_for_overwrite<Page>();
   if (bytes.size() < kPageBytes) *new_page = page ? *page : Page{};
   std::copy_n(bytes.data(), bytes.size(), new_page->begin() + offset % kPageBytes);
-  page = std::move(new_page);
+  // The disk reserves of a fleet are gigabytes of equal pages.
+  static thread_local std::shared_ptr<const Page> previous_page;
+  if (!previous_page || *previous_page != *new_page) previous_page = std::move(new_page);
+  page = previous_page;
   ++modification_count_;
 }
 
