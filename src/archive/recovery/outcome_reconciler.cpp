@@ -45,10 +45,11 @@ OutcomeReconciler::OutcomeReconciler(NodeContext& context, MessageRouter& router
     nodes_[node].progress =
         read_node_record<Progress>(context_.store, format_progress_record(context_.get_name(node)));
   router_.add_handler<OutcomeList>(std::bind_front(&OutcomeReconciler::handle_list, this));
-  monitor_.epoch_observers.add_observer([this] {
-    for (auto& [node, state] : nodes_) state.next_query_time = {};
-    problem_timer_.arm_after(kProblemInterval);
-  });
+  problem_timer_.arm_after(kProblemInterval);
+}
+
+void OutcomeReconciler::handle_new_epoch() {
+  for (auto& [node, state] : nodes_) state.next_query_time = {};
   problem_timer_.arm_after(kProblemInterval);
 }
 

@@ -14,6 +14,7 @@ class OutcomeReconciler {
                     const LogRecovery& recovery, CatalogIndexer& indexer, Catalog& catalog,
                     std::shared_ptr<ObjectStore> store, Publisher& publisher);
 
+  void handle_new_epoch();
   void handle_report(NodeId orbital_node);  // The node is in contact, and its running chain is linked.
   std::optional<Reason> find_wait_reason(NodeId orbital_node) const;  // Set while the node's log is closed.
 

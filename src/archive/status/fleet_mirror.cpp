@@ -21,10 +21,9 @@ bool is_logged(const TransferStatus& status) {
 
 }  // namespace
 
-FleetMirror::FleetMirror(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                         const StorageMonitor& storage, ClaimTracker& claims, ClaimAuditor& auditor,
-                         Catalog& catalog, StatusPublisher& statuses, SourceTracker& sources,
-                         SignalSender& signals)
+FleetMirror::FleetMirror(NodeContext& context, const PeerTable& peers, MessageRouter& router, Ledger& ledger,
+                         const StorageMonitor& storage, ClaimAuditor& auditor, Catalog& catalog,
+                         StatusPublisher& statuses, StatusEditor apply_commands)
     : context_(context),
       peers_(peers),
       router_(router),
@@ -32,28 +31,19 @@ FleetMirror::FleetMirror(NodeContext& context, PeerTable& peers, MessageRouter& 
       storage_(storage),
       auditor_(auditor),
       catalog_(catalog),
-      statuses_(statuses) {
+      statuses_(statuses), apply_commands_(std::move(apply_commands)) {
   for (const NodeId gateway : context_.cluster.list_nodes(Role::kArchive)) record_backlog(gateway);
-  statuses.update_observers.add_observer(std::bind_front(&FleetMirror::schedule_status, this));
-  statuses.final_observers.add_observer(std::bind_front(&FleetMirror::schedule_status, this));
-  // Reports the freed storage, also for a transfer that another gateway owns.
-  ledger_.release_observers.add_observer(
-      [this](const CustodyEntry&) { send_timer_.arm_after(kSendInterval); });
-  router_.add_handler<StatusList>(std::bind_front(&FleetMirror::handle_status_list, this));
-  peers_.contact_observers.add_observer([this](NodeId peer, ContactState state) {
-    if (context_.is_gateway(peer)) handle_gateway_contact(peer, state);
-  });
-  sources.report_observers.add_observer(std::bind_front(&FleetMirror::query_inherited_transfers, this));
-  claims.signal_observers.add_observer(std::bind_front(&FleetMirror::erase_unknown_transfers, this));
-  // A signal does not distinguish a push without a manifest from an unknown one, so its status is repeated.
-  signals.query_observers.add_observer([this](NodeId peer, const CustodyQuery& query) {
-    if (!context_.is_gateway(peer)) return;
-    for (const TransferId& id : query.ids) {
-      const CustodyEntry* entry = ledger_.find_entry(id);
-      if (entry == nullptr || entry->get_manifest_revision() != 0) continue;
-      if (const std::optional<TransferStatus> status = catalog_.find_status(id)) schedule_status(*status);
-    }
-  });
+}
+
+void FleetMirror::schedule_summary() { send_timer_.arm_after(kSendInterval); }
+
+// A signal does not distinguish a push without a manifest from an unknown one, so its status is repeated.
+void FleetMirror::handle_gateway_query(const CustodyQuery& query) {
+  for (const TransferId& id : query.ids) {
+    const CustodyEntry* entry = ledger_.find_entry(id);
+    if (entry == nullptr || entry->get_manifest_revision() != 0) continue;
+    if (const std::optional<TransferStatus> status = catalog_.find_status(id)) schedule_status(*status);
+  }
 }
 
 void FleetMirror::schedule_status(const TransferStatus& status) {
@@ -130,7 +120,7 @@ void FleetMirror::handle_status_list(const MessageOrigin& origin, const StatusLi
     if (is_from_owner) unconfirmed_ids_.erase(status.id);
     if (!is_final(status.state)) {
       if (entry != nullptr) status.idempotency_key = entry->idempotency_key;
-      pending_observers.notify_observers(status);
+      apply_commands_(status);
       if (is_from_owner) catalog_.set_status(std::move(status));
       audit_timer_.arm_after(kMirrorAuditInterval);
     } else if (entry == nullptr && status.final_time && !is_logged(status)) {

@@ -10,11 +10,20 @@ namespace obt {
 
 class FleetMirror {
  public:
-  FleetMirror(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-              const StorageMonitor& storage, ClaimTracker& claims, ClaimAuditor& auditor, Catalog& catalog,
-              StatusPublisher& statuses, SourceTracker& sources, SignalSender& signals);
+  using StatusEditor = std::function<void(TransferStatus&)>;
 
-  ObserverList<TransferStatus&> pending_observers;  // They may change a pending status from its owner.
+  // apply_commands may change a pending status that comes from its owner.
+  FleetMirror(NodeContext& context, const PeerTable& peers, MessageRouter& router, Ledger& ledger,
+              const StorageMonitor& storage, ClaimAuditor& auditor, Catalog& catalog, StatusPublisher& statuses,
+              StatusEditor apply_commands);
+
+  void schedule_status(const TransferStatus& status);
+  void schedule_summary();
+  void handle_status_list(const MessageOrigin& origin, const StatusList& list);
+  void handle_gateway_contact(NodeId gateway, ContactState state);
+  void handle_gateway_query(const CustodyQuery& query);
+  void query_inherited_transfers(NodeId orbital_node);
+  void erase_unknown_transfers(NodeId node, const CustodySignal& signal);
 
  private:
   // The catalog events that another gateway may have missed while it was out of contact.
@@ -23,27 +32,23 @@ class FleetMirror {
     std::optional<MonotonicTime> send_time;
   };
 
-  void schedule_status(const TransferStatus& status);
   void send_status_lists(NodeId gateway, std::span<const TransferStatus> statuses);
   void record_backlog(NodeId gateway);
   void send_backlog(NodeId gateway);
   void send_statuses();
-  void handle_status_list(const MessageOrigin& origin, const StatusList& list);
   void record_refusal(TransferStatus status);
-  void handle_gateway_contact(NodeId gateway, ContactState state);
   void audit_mirrored_statuses();
-  void query_inherited_transfers(NodeId orbital_node);
-  void erase_unknown_transfers(NodeId node, const CustodySignal& signal);
   bool is_mirrored_only(const TransferId& id) const;
 
   NodeContext& context_;
-  PeerTable& peers_;
+  const PeerTable& peers_;
   MessageRouter& router_;
   Ledger& ledger_;
   const StorageMonitor& storage_;
   ClaimAuditor& auditor_;
   Catalog& catalog_;
   StatusPublisher& statuses_;
+  const StatusEditor apply_commands_;
   std::set<TransferId> unsent_ids_;
   // Mirrored from an owner that has become unreachable.
   std::map<NodeId, std::set<TransferId>> inherited_ids_;

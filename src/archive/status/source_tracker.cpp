@@ -15,33 +15,30 @@ constexpr std::size_t kMaximumSampleBytes = 8 * kKibibyte;  // Of one pass.
 }  // namespace
 
 SourceTracker::SourceTracker(NodeContext& context, const PeerTable& peers, MessageRouter& router,
-                             Ledger& ledger, ClaimTracker& claims, ClaimAuditor& auditor,
-                             const Catalog& catalog, PassHistory& passes)
+                             Ledger& ledger, ClaimAuditor& auditor, const Catalog& catalog, PassHistory& passes, Ledger::EntryHandler handle_knowledge)
     : context_(context),
       peers_(peers),
       router_(router),
       ledger_(ledger),
       auditor_(auditor),
       catalog_(catalog),
-      passes_(passes) {
-  router_.add_handler<NodeReport>(std::bind_front(&SourceTracker::handle_report, this));
-  claims.signal_observers.add_observer(std::bind_front(&SourceTracker::handle_signal, this));
-}
+      passes_(passes),
+      handle_knowledge_(std::move(handle_knowledge)) {}
 
 bool SourceTracker::is_confirmed(const CustodyEntry& entry) const {
   const auto source = sources_.find(entry.orbital_node);
   return source != sources_.end() && get_knowledge(entry.id).confirming_boot_id == source->second.boot_id;
 }
 
-void SourceTracker::handle_report(const MessageOrigin& origin, const NodeReport& report) {
+bool SourceTracker::apply_report(const MessageOrigin& origin, const NodeReport& report) {
   const bool is_passed_on = context_.is_gateway(origin.node) && context_.is_orbital(report.summary.node);
-  if (report.summary.node != origin.node && !is_passed_on) return;
+  if (report.summary.node != origin.node && !is_passed_on) return false;
   summaries_.put_summary(report.summary);
   if (context_.is_orbital(report.summary.node)) summary_observers.notify_observers(report.summary);
   for (const auto* passes : {&report.passes, &report.missed_passes}) {
     for (const PassRecord& pass : *passes) record_pass(origin.node, pass);
   }
-  if (!context_.is_orbital(origin.node)) return;
+  if (!context_.is_orbital(origin.node)) return false;
 
   Source& source = sources_[origin.node];
   if (source.boot_id != origin.boot_id) source = {origin.boot_id};
@@ -53,13 +50,12 @@ void SourceTracker::handle_report(const MessageOrigin& origin, const NodeReport&
     CustodyEntry* entry = ledger_.find_entry(source_status.id);
     if (entry == nullptr || entry->orbital_node != origin.node) continue;
     knowledge_.edit(*entry) = {source_status, context_.get_wall_time(), origin.boot_id, context_.get_time()};
-    knowledge_observers.notify_observers(*entry);
+    handle_knowledge_(*entry);
   }
   for (const NodeId gateway : peers_.get_open_gateways()) {
     router_.send_message(gateway, NodeReport{report.summary}, kPiggybackDelay);
   }
-  report_observers.notify_observers(origin.node);
-  query_unconfirmed_entries(origin.node);
+  return true;
 }
 
 void SourceTracker::record_pass(NodeId reporter, PassRecord pass) {
@@ -113,7 +109,7 @@ void SourceTracker::query_unconfirmed_entries(NodeId orbital_node) {
   auditor_.send_query(orbital_node, ids);
 }
 
-void SourceTracker::handle_signal(NodeId node, const CustodySignal& signal) {
+void SourceTracker::apply_signal(NodeId node, const CustodySignal& signal) {
   if (!context_.is_orbital(node)) return;
   for (const Holding& holding : signal.holdings) {
     CustodyEntry* entry = ledger_.find_entry(holding.id);
@@ -126,7 +122,7 @@ void SourceTracker::handle_signal(NodeId node, const CustodySignal& signal) {
         !holding.is_known() ||
         (holding.is_released && entry->direction == Direction::kPush && catalog_.has_final_status(entry->id));
     if (knowledge.is_orphaned) knowledge.source_status.reset();
-    knowledge_observers.notify_observers(*entry);
+    handle_knowledge_(*entry);
   }
 }
 

@@ -25,8 +25,15 @@ struct SourceKnowledge {
 
 class SourceTracker {
  public:
+  // handle_knowledge runs when get_knowledge() has changed for an entry, or the contact with its node has ended.
   SourceTracker(NodeContext& context, const PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                ClaimTracker& claims, ClaimAuditor& auditor, const Catalog& catalog, PassHistory& passes);
+                ClaimAuditor& auditor, const Catalog& catalog, PassHistory& passes,
+                Ledger::EntryHandler handle_knowledge);
+
+  // Returns whether the report comes from an orbital node itself, which is then in contact.
+  bool apply_report(const MessageOrigin& origin, const NodeReport& report);
+  void apply_signal(NodeId node, const CustodySignal& signal);
+  void query_unconfirmed_entries(NodeId orbital_node);
 
   const SourceKnowledge& get_knowledge(const TransferId& id) const { return knowledge_.get(id); }
   // Whether the node's current process has said anything of the transfer.
@@ -38,8 +45,6 @@ class SourceTracker {
   const SummaryTable& get_summaries() const { return summaries_; }
 
   ObserverList<const NodeSummary&> summary_observers;  // An orbital node has reported it.
-  ObserverList<NodeId> report_observers;               // An orbital node is in contact.
-  ObserverList<CustodyEntry&> knowledge_observers;     // Also when the contact with its node has ended.
 
  private:
   struct Source {
@@ -48,12 +53,9 @@ class SourceTracker {
     std::optional<TransferId> last_checked_id;
   };
 
-  void handle_report(const MessageOrigin& origin, const NodeReport& report);
   void record_pass(NodeId reporter, PassRecord pass);
-  void handle_signal(NodeId node, const CustodySignal& signal);
   bool needs_confirmation(const CustodyEntry& entry) const;
   void expire_contacts();
-  void query_unconfirmed_entries(NodeId orbital_node);
 
   NodeContext& context_;
   const PeerTable& peers_;
@@ -62,12 +64,13 @@ class SourceTracker {
   ClaimAuditor& auditor_;
   const Catalog& catalog_;
   PassHistory& passes_;
+  const Ledger::EntryHandler handle_knowledge_;
   SummaryTable summaries_{context_};
   std::map<NodeId, Source> sources_;
   EntryTable<SourceKnowledge> knowledge_{ledger_};
   std::map<NodeId, MonotonicTime> contact_expiries_;
   LedgerScan expiry_scan_{context_.loop, ledger_,
-                          [this](CustodyEntry& entry) { knowledge_observers.notify_observers(entry); }};
+                          handle_knowledge_};
   Timer expiry_timer_{context_.loop, [this] { expire_contacts(); }};
 };
 

@@ -32,6 +32,11 @@ class DiskMonitor {
   DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& router,
               std::uint64_t directory_fingerprint, OldDiskHandler handle_old_disk);
 
+  // Whether a witness has remembered another disk of this node.
+  bool was_disk_replaced() const {
+    return std::ranges::any_of(history_.losses,
+                               [this](const auto& loss) { return loss.state.disk_id != history_.disk_id; });
+  }
   void record_revocation();  // Witnesses then recognize an earlier copy of this disk.
 
  private:

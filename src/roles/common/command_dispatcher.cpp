@@ -11,7 +11,7 @@ constexpr Duration kVerdictInterval = 3s;
 }  // namespace
 
 CommandDispatcher::CommandDispatcher(EventLoop& loop, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                                     SourceTracker& sources, StatusPublisher& statuses,
+                                     const SourceTracker& sources, StatusPublisher& statuses,
                                      FailureLookup find_failure, PrefixLookup find_prefix)
     : router_(router),
       ledger_(ledger),
@@ -26,13 +26,10 @@ CommandDispatcher::CommandDispatcher(EventLoop& loop, PeerTable& peers, MessageR
                 std::bind_front(&CommandDispatcher::send_verdicts, this)) {
   ledger_.subscribe({EntryEvent::kManifestChanged, EntryEvent::kRequestChanged},
                     std::bind_front(&CommandDispatcher::update_command, this));
-  sources.knowledge_observers.add_observer(std::bind_front(&CommandDispatcher::update_command, this));
-  sources.report_observers.add_observer(
-      [this](NodeId orbital_node) { commands_.send_next_batch(orbital_node); });
-  ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
-    for (Outbox<TransferId>* outbox : {&commands_, &verdicts_})
-      outbox->remove_item(entry.orbital_node, entry.id);
-  });
+}
+
+void CommandDispatcher::remove_commands(const CustodyEntry& entry) {
+  for (Outbox<TransferId>* outbox : {&commands_, &verdicts_}) outbox->remove_item(entry.orbital_node, entry.id);
 }
 
 void CommandDispatcher::update_command(const CustodyEntry& entry) {

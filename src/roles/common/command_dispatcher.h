@@ -15,10 +15,12 @@ class CommandDispatcher {
   using PrefixLookup = std::function<std::optional<AbandonedPrefix>(const TransferId&)>;
 
   CommandDispatcher(EventLoop& loop, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                    SourceTracker& sources, StatusPublisher& statuses, FailureLookup find_failure,
+                    const SourceTracker& sources, StatusPublisher& statuses, FailureLookup find_failure,
                     PrefixLookup find_prefix);
 
   void update_command(const CustodyEntry& entry);  // Call it when the push has failed, or no longer has.
+  void remove_commands(const CustodyEntry& entry);
+  void send_next_commands(NodeId orbital_node) { commands_.send_next_batch(orbital_node); }
   void set_wait_reason(const CustodyEntry& entry, const std::optional<Reason>& reason);
 
  private:

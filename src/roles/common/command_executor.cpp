@@ -6,22 +6,22 @@ namespace obt {
 
 using enum CommandType;
 
-CommandExecutor::CommandExecutor(const PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                                 Catalog& catalog, StatusPublisher& statuses, CommandLog& log)
-    : peers_(peers), router_(router), ledger_(ledger), catalog_(catalog), statuses_(statuses), log_(log) {
+CommandExecutor::CommandExecutor(Ledger& ledger, Catalog& catalog, StatusPublisher& statuses, CommandLog& log,
+                                 Ledger::EntryHandler abandon_predecessors)
+    : ledger_(ledger),
+      catalog_(catalog),
+      statuses_(statuses),
+      log_(log),
+      abandon_predecessors_(std::move(abandon_predecessors)) {
   ledger_.subscribe({EntryEvent::kCreated, EntryEvent::kManifestChanged},
                     std::bind_front(&CommandExecutor::update_entry, this));
-  log_.transfer_observers.add_observer(std::bind_front(&CommandExecutor::handle_logged_commands, this));
-  log_.append_observers.add_observer(std::bind_front(&CommandExecutor::notify_gateways, this));
   statuses_.attribution_observers.add_observer(
       [this](TransferStatus& status) { status.abandoned_by = find_abandoning_token(status); });
-  statuses_.final_observers.add_observer([this](const TransferStatus& status) {
-    log_.erase_commands(status.id);
-    if (successor_ids_.erase(status.id) > 0) log_pending_abandonments(status);
-  });
-  router_.add_handler<CommandList>([this](const MessageOrigin& origin, const CommandList&) {
-    if (peers_.get_open_gateways().contains(origin.node)) log_.schedule_read();
-  });
+}
+
+void CommandExecutor::handle_final_status(const TransferStatus& status) {
+  log_.erase_commands(status.id);
+  if (successor_ids_.erase(status.id) > 0) log_pending_abandonments(status);
 }
 
 std::string CommandExecutor::find_abandoning_token(const TransferStatus& status) const {
@@ -129,7 +129,7 @@ void CommandExecutor::update_entry(CustodyEntry& entry) {
   if (take_new_command(kAbandon) != nullptr) entry.is_abandonment_requested = true;
   update_priority(entry);
   if (entry.manifest && take_new_command(kAbandonPredecessors) != nullptr)
-    predecessor_observers.notify_observers(entry);
+    abandon_predecessors_(entry);
 }
 
 // The log's priority is requested for as long as it is newer than the manifest's.
@@ -167,10 +167,6 @@ void CommandExecutor::update_mirrored_status(const TransferId& id) {
       logged && ledger_.find_entry(id) == nullptr ? catalog_.find_status(id) : std::nullopt;
   if (status && std::exchange(status->priority, logged->priority) != logged->priority)
     catalog_.set_status(*status);
-}
-
-void CommandExecutor::notify_gateways() {
-  for (const NodeId gateway : peers_.get_open_gateways()) router_.send_message(gateway, CommandList());
 }
 
 }  // namespace obt

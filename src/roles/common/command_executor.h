@@ -11,32 +11,29 @@ namespace obt {
 
 class CommandExecutor {
  public:
-  CommandExecutor(const PeerTable& peers, MessageRouter& router, Ledger& ledger, Catalog& catalog,
-                  StatusPublisher& statuses, CommandLog& log);
+  CommandExecutor(Ledger& ledger, Catalog& catalog, StatusPublisher& statuses, CommandLog& log,
+                  Ledger::EntryHandler abandon_predecessors);
 
   // `callback` runs once the store has the command, or the transfer is final. Throws kNotFound.
   void submit_command(LoggedCommand command, StatusCallback callback, ErrorCallback error_callback);
   // Adds to a pending status the commands that its entry, or the gateway that sent it, may not reflect yet.
   void apply_commands(TransferStatus& status) const;
-
-  ObserverList<CustodyEntry&> predecessor_observers;  // The entry's predecessors are to be abandoned.
+  void handle_logged_commands(const std::vector<TransferId>& ids);
+  void handle_final_status(const TransferStatus& status);
 
  private:
   std::string find_abandoning_token(const TransferStatus& status) const;  // Its name, or "".
-  void handle_logged_commands(const std::vector<TransferId>& ids);
   void update_entry(CustodyEntry& entry);
   void update_priority(CustodyEntry& entry);
   void update_mirrored_status(const TransferId& id);
   void reply_to_command(const LoggedCommand& command, TransferStatus status, const StatusCallback& callback);
   void log_pending_abandonments(const TransferStatus& successor);
-  void notify_gateways();
 
-  const PeerTable& peers_;
-  MessageRouter& router_;
   Ledger& ledger_;
   Catalog& catalog_;
   StatusPublisher& statuses_;
   CommandLog& log_;
+  const Ledger::EntryHandler abandon_predecessors_;
   EntryTable<std::set<std::uint64_t>> applied_nonces_{ledger_};  // Of abandonments.
   std::set<TransferId> successor_ids_;  // The pending transfers with a kAbandonPredecessors command.
 };

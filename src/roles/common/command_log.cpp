@@ -25,11 +25,12 @@ struct StoredCommands {
 }  // namespace
 
 CommandLog::CommandLog(EventLoop& loop, RandomSource& random, ProblemRegistry& problems,
-                       CustodyStore& local_store, ObjectStore& store)
+                       CustodyStore& local_store, ObjectStore& store, CommandListener& listener)
     : loop_(loop),
       random_(random),
       problems_(problems),
       local_store_(local_store),
+      listener_(listener),
       follower_(loop, store, kLogKey, *this) {
   const auto stored = read_node_record<StoredCommands>(local_store_, kStateRecord);
   follower_.set_position(stored.position);
@@ -126,9 +127,9 @@ void CommandLog::apply_records(const LogSegment<CommandRecord>& segment) {
   }
   if (!segment.records.empty()) store_timer_.arm_after(kStoreDelay);
   if (!segment.is_at_end) return;
-  if (!changed_ids_.empty()) transfer_observers.notify_observers(std::exchange(changed_ids_, {}));
-  for (const std::string& name : std::exchange(changed_names_, {})) service_observers.notify_observers(name);
-  if (segment.is_appended) append_observers.notify_observers();
+  if (!changed_ids_.empty()) listener_.handle_transfer_commands(std::exchange(changed_ids_, {}));
+  if (std::exchange(has_service_changed_, false)) listener_.handle_service_command();
+  if (segment.is_appended) listener_.handle_command_append();
   for (const EventLoop::Completion& completion : std::exchange(due_completions_, {}))
     completion(std::nullopt);
 }
@@ -143,7 +144,7 @@ void CommandLog::apply_command(LoggedCommand command) {
     const LoggedCommand* previous = find_service_command(command.node_name, command.node);
     if (previous != nullptr && command.service.version <= previous->service.version) return;
     service_commands_[{command.node_name, command.node}] = command;
-    changed_names_.insert(command.node_name);
+    has_service_changed_ = true;
   } else if (command.type == CommandType::kSetPriority || command.type == CommandType::kRecordPriority) {
     const bool is_command = command.type == CommandType::kSetPriority;
     if (is_command && command.priority_version == 0) command.priority_version = command.nonce;

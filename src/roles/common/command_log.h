@@ -52,12 +52,22 @@ struct CommandRecord {
   OBT_FIELDS(commands)
 };
 
+// The calls come at the end of the log, so they never show a command that a later record supersedes.
+class CommandListener {
+ public:
+  virtual ~CommandListener() = default;
+  virtual void handle_transfer_commands(const std::vector<TransferId>& /*ids*/) {}
+  virtual void handle_service_command() {}
+  virtual void handle_command_append() {}   // By this gateway.
+  virtual void handle_command_log_end() {}  // The first read of an epoch is complete.
+};
+
 class CommandLog final : private LogClient<CommandRecord> {
  public:
   CommandLog(EventLoop& loop, RandomSource& random, ProblemRegistry& problems, CustodyStore& local_store,
-             ObjectStore& store);
+             ObjectStore& store, CommandListener& listener);
 
-  // `completion` runs after the observers, or with an error after kStoreTimeout, when the command may or may
+  // `completion` runs after the listener, or with an error after kStoreTimeout, when the command may or may
   // not be in the log. A command without `completion` is retried without limit.
   void submit_command(LoggedCommand command, EventLoop::Completion completion = nullptr);
   void schedule_read() { follower_.schedule_read(); }
@@ -70,12 +80,6 @@ class CommandLog final : private LogClient<CommandRecord> {
   ServiceRecord get_service(const std::string& node_name, NodeId node) const;
   const LoggedCommand* find_service_command(const std::string& node_name, NodeId node) const;
 
-  // These run at the end of the log, so they never see a command that a later record supersedes.
-  ObserverList<const std::vector<TransferId>&> transfer_observers;
-  ObserverList<const std::string&> service_observers;  // With the node's name.
-  ObserverList<> end_observers;                        // The first read of an epoch is complete.
-  ObserverList<> append_observers;                     // This gateway has appended a record.
-
  private:
   struct QueuedCommand {
     LoggedCommand command;
@@ -85,7 +89,7 @@ class CommandLog final : private LogClient<CommandRecord> {
 
   std::optional<CommandRecord> propose_record() override;
   void apply_records(const LogSegment<CommandRecord>& segment) override;
-  void handle_log_end() override { end_observers.notify_observers(); }
+  void handle_log_end() override { listener_.handle_command_log_end(); }
   void handle_store_error(const Error& error, const std::optional<CommandRecord>& uncertain_record) override;
 
   void apply_command(LoggedCommand command);
@@ -97,13 +101,14 @@ class CommandLog final : private LogClient<CommandRecord> {
   RandomSource& random_;
   ProblemRegistry& problems_;
   CustodyStore& local_store_;
+  CommandListener& listener_;
   std::map<std::pair<TransferId, CommandType>, LoggedCommand> transfer_commands_;
   std::map<std::pair<std::string, NodeId>, LoggedCommand>
       service_commands_;  // The highest version of each node.
   std::deque<QueuedCommand> queue_;
   // These three await the end of the log.
   std::vector<TransferId> changed_ids_;
-  std::set<std::string> changed_names_;
+  bool has_service_changed_ = false;
   std::vector<EventLoop::Completion> due_completions_;
   MonotonicTime progress_time_ = loop_.get_time();  // Of the last operation that succeeded.
   std::optional<Error> last_error_;

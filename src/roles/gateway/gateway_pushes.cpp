@@ -23,9 +23,6 @@ void GatewayRole::connect_pushes() {
   agent_.receiver.invalid_signature_observers.add_observer(
       std::bind_front(&GatewayRole::handle_invalid_signature, this));
   agent_.peers.disk_failure_observers.add_observer([this](NodeId) { failures_.evaluate_all_entries(); });
-  sources_.report_observers.add_observer(std::bind_front(&GatewayRole::handle_source_report, this));
-  sources_.knowledge_observers.add_observer(std::bind_front(&GatewayRole::handle_source_knowledge, this));
-  statuses_.update_observers.add_observer(std::bind_front(&ChainService::handle_status, &chains_));
   statuses_.final_observers.add_observer(std::bind_front(&GatewayRole::handle_final_status, this));
   statuses_.issue_receipt = std::bind_front(&GatewayRole::issue_receipt, this);
   serve_survey_queries(agent_.context, agent_.router, agent_.ledger);
@@ -37,16 +34,9 @@ void GatewayRole::handle_entry_change(CustodyEntry& entry) {
   if (CustodyEntry* remaining = agent_.ledger.find_entry(id)) space_.update_push(*remaining);
 }
 
-void GatewayRole::handle_source_report(NodeId orbital_node) {
-  const BootId boot_id = sources_.get_boot_id(orbital_node);
-  // A restated outcome passes every chain before the head, so the running one must be linked first.
-  if (chains_.is_history_known(orbital_node, boot_id)) reconciler_.handle_report(orbital_node);
-  bases_.send_requests(orbital_node);
-  pulls_.handle_report(orbital_node, boot_id);
-}
-
 void GatewayRole::handle_source_knowledge(CustodyEntry& entry) {
   failures_.evaluate_entry(entry);
+  commands_.update_command(entry);
   statuses_.schedule_update(entry.id);
   if (entry.direction == Direction::kPull) agent_.ledger.raise_event(entry, EntryEvent::kRequestChanged);
 }
@@ -75,6 +65,8 @@ void GatewayRole::handle_discarded_ranges(const CustodyEntry& entry) {
 }
 
 void GatewayRole::handle_final_status(const TransferStatus& status) {
+  executor_.handle_final_status(status);
+  mirror_.schedule_status(status);
   chains_.handle_status(status);
   spill_cleaner_.handle_outcome(status.id);
 }
@@ -97,6 +89,8 @@ void GatewayRole::handle_entry_release(const CustodyEntry& entry) {
   space_.remove_push(entry);
   chains_.remove_entry(entry);
   bases_.remove_entry(entry);
+  commands_.remove_commands(entry);
+  mirror_.schedule_summary();  // It has the freed storage, also of a transfer that another gateway owns.
 }
 
 }  // namespace obt

@@ -12,14 +12,13 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       archive_monitor_(*services.archive_monitor),
       encoder_(agent_.context.loop, *archive.get_object_store(), services.encoder_thread_count),
       payloads_(agent_.context, agent_.peers, agent_.ledger, catalog_, archive.get_object_store(), encoder_),
-      sources_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.claims, agent_.auditor,
-               catalog_, services.passes),
+      sources_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, catalog_, services.passes, std::bind_front(&GatewayRole::handle_source_knowledge, this)),
       shards_(agent_.context, agent_.ledger, replies_, archive, catalog_, payloads_,
               sources_.get_summaries()),
-      command_log_(agent_.context.loop, agent_.context.random, agent_.context.problems, agent_.context.store,
-                   *archive.get_object_store()),
+      command_log_(agent_.context.loop, agent_.context.random, agent_.context.problems, agent_.context.store, *archive.get_object_store(), *this),
       decommissions_(agent_.context, agent_.peers, agent_.router, command_log_, *archive.get_object_store(),
                      [this] { handle_decommission_change(); }),
+      survey_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.receiver, decommissions_, services.disk_monitor, std::bind_front(&ChainService::handle_wait_change, &chains_)),
       vanished_files_(agent_.context.loop, agent_.context.problems, {catalog_, archive.get_object_store()},
                       agent_.context.cluster.get_node(agent_.context.self).name),
       publication_(services.get_publisher_environment(), archive, agent_.context, agent_.peers, agent_.router,
@@ -56,117 +55,10 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       commands_(agent_.context.loop, agent_.peers, agent_.router, agent_.ledger, sources_, statuses_,
                 std::bind_front(&FailureDetector::find_failure, &failures_),
                 std::bind_front(&PullSource::find_abandoned_prefix, &pulls_)),
-      mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, storage_monitor_, agent_.claims,
-              agent_.auditor, catalog_, statuses_, sources_, agent_.signals) {
+      mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, storage_monitor_, agent_.auditor, catalog_, statuses_, std::bind_front(&CommandExecutor::apply_commands, &executor_)) {
   record_deferred_deletions(agent_.context.store, *archive.get_object_store());
-  agent_.ledger.subscribe(kSendEvents, std::bind_front(&GatewayRole::offer_to_owner, this));
-  topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
-  agent_.peers.contact_observers.add_observer(std::bind_front(&GatewayRole::handle_contact_change, this));
-  agent_.peers.status_observers.add_observer(
-      std::bind_front(&DecommissionList::handle_peer_status, &decommissions_));
-  agent_.peers.ownership_observers.add_observer([this] { handle_ownership_change(); });
-  agent_.signals.query_observers.add_observer(std::bind_front(&GatewayRole::handle_custody_query, this));
-  agent_.claims.signal_observers.add_observer(std::bind_front(&GatewayRole::handle_custody_signal, this));
-  agent_.router.add_handler<FinalNotice>(std::bind_front(&GatewayRole::handle_final_notice, this));
-  agent_.router.add_handler<LogNotice>(std::bind_front(&LogMonitor::handle_notice, &logs_));
-  archive_monitor_.epoch_observers.add_observer([this] { handle_new_epoch(); });
-  agent_.peers.pause_observers.add_observer([this] { owner_scan_.start(); });
-  connect_commands();
-  services.receipts.recovery_observers.add_observer(
-      std::bind_front(&PublicationDriver::handle_recovery, &publication_));
+  register_handlers(services);
   connect_pushes();
-  connect_pulls();
-}
-
-void GatewayRole::connect_commands() {
-  mirror_.pending_observers.add_observer(std::bind_front(&CommandExecutor::apply_commands, &executor_));
-  executor_.predecessor_observers.add_observer([this](CustodyEntry& entry) {
-    entry.direction == Direction::kPush ? publication_.abandon_predecessors(entry)
-                                        : pulls_.abandon_predecessors(entry);
-  });
-}
-
-void GatewayRole::connect_pulls() {
-  pulls_.log_end_observers.add_observer([this](NodeId orbital_node) {
-    for (const NodeId peer : agent_.peers.get_open_peers()) {
-      for (const DemandItem& item : demands_.list_items(peer, orbital_node)) {
-        if (const CustodyEntry* entry = agent_.ledger.find_entry(item.id))
-          agent_.flows.get_flow(peer).offer_entry(*entry);
-      }
-    }
-  });
-  agent_.router.add_handler<Demand>([this](const MessageOrigin& origin, const Demand& demand) {
-    if (origin.path != MessagePath::kDirect || !agent_.context.is_station(origin.node)) return;
-    demands_.set_demand(origin.node, demand);
-    pulls_.handle_demand(demand);
-  });
-  archive_monitor_.obstacle_observers.add_observer([this] {
-    statuses_.schedule_updates();
-    if (!archive_monitor_.get_obstacle()) pulls_.read_logs();  // Other gateways have appended meanwhile.
-  });
-}
-
-void GatewayRole::handle_contact_change(NodeId peer, ContactState state) {
-  if (state == ContactState::kOpen) decommissions_.handle_node_heard(peer);
-  failures_.handle_contact_change();
-  survey_.handle_contact_change(peer);
-  if (state == ContactState::kOpen && agent_.context.is_gateway(peer)) logs_.handle_gateway_contact(peer);
-}
-
-void GatewayRole::handle_ownership_change() {
-  publication_.handle_ownership_change();
-  bases_.handle_ownership_change();
-  spill_cleaner_.schedule_cleanup();
-  logs_.handle_ownership_change();
-  owner_scan_.start();
-}
-
-void GatewayRole::handle_decommission_change() {
-  failures_.evaluate_all_entries();
-  survey_.handle_decommission_change();
-  publication_.refresh_logs();
-  agent_.signals.broadcast_status();
-  pulls_.handle_decommission_change();
-}
-
-void GatewayRole::handle_new_epoch() {
-  publication_.read_logs();
-  pulls_.read_logs();
-  shard_indexer_.repeat_indexing();
-  spill_cleaner_.schedule_cleanup();
-}
-
-// Another gateway may have decided a transfer, and have stopped before it told anyone.
-void GatewayRole::handle_custody_query(NodeId peer, const CustodyQuery& query) {
-  if (agent_.context.is_orbital(peer)) publication_.schedule_read(peer);
-  for (const TransferId& id : query.ids) {
-    const CustodyEntry* entry = agent_.ledger.find_entry(id);
-    if (entry != nullptr && entry->direction == Direction::kPush)
-      publication_.schedule_read(entry->orbital_node);
-  }
-}
-
-void GatewayRole::handle_custody_signal(NodeId peer, const CustodySignal& signal) {
-  failures_.handle_signal(signal);
-  const auto is_decided_elsewhere = [this](const Holding& holding) {
-    return holding.is_released && !catalog_.has_final_status(holding.id);
-  };
-  if (agent_.context.is_orbital(peer) && std::ranges::any_of(signal.holdings, is_decided_elsewhere))
-    publication_.schedule_read(peer);
-}
-
-void GatewayRole::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {
-  const bool is_from_gateway = agent_.context.is_gateway(origin.node);
-  const CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
-  if (entry != nullptr && entry->direction == Direction::kPull)
-    return pulls_.handle_final_notice(origin.node, *entry, notice);
-  if (origin.node == notice.orbital_node) pulls_.correct_outcome(notice);
-  if (!is_from_gateway) return;
-  if (const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
-      status && status->direction == Direction::kPull && !is_final(status->state) && is_final(notice.state))
-    return pulls_.finalize_mirrored_pull(status->orbital_node, notice);
-  if (notice.receipt) logs_.handle_log_end({notice.orbital_node, *notice.receipt});
-  publication_.handle_final_notice(origin, notice);
 }
 
 void GatewayRole::submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,

@@ -28,7 +28,7 @@
 
 namespace obt {
 
-class GatewayRole final : public TransferEndpoint, private PublicationListener {
+class GatewayRole final : public TransferEndpoint, private PublicationListener, private CommandListener {
  public:
   GatewayRole(const RoleServices& services, Archive& archive);
 
@@ -91,6 +91,11 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener {
     return pulls_.may_serve_pulls(entry.orbital_node) && !shards_.is_provisional(entry.id);
   }
   void offer_to_owner(const CustodyEntry& entry);
+
+  // In gateway_handlers.cpp.
+  void register_handlers(const RoleServices& services);
+  void handle_node_report(const MessageOrigin& origin, const NodeReport& report);
+  void handle_demand(const MessageOrigin& origin, const Demand& demand);
   void handle_contact_change(NodeId peer, ContactState state);
   void handle_ownership_change();
   void handle_new_epoch();
@@ -98,13 +103,18 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener {
   void handle_custody_signal(NodeId peer, const CustodySignal& signal);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
   void handle_decommission_change();
-  void connect_pulls();
-  void connect_commands();
+  void handle_store_obstacle();
+  void handle_predecessor_abandonment(CustodyEntry& entry);
+  void handle_pull_log_end(NodeId orbital_node);
+  void handle_status_update(const TransferStatus& status);
+  void handle_transfer_commands(const std::vector<TransferId>& ids) override { executor_.handle_logged_commands(ids); }
+  void handle_service_command() override { decommissions_.handle_service_change(); }
+  void handle_command_append() override;
+  void handle_command_log_end() override;
 
   // In gateway_pushes.cpp, in the order of a push's life.
   void connect_pushes();
   void handle_entry_change(CustodyEntry& entry);
-  void handle_source_report(NodeId orbital_node);
   void handle_source_knowledge(CustodyEntry& entry);
   void handle_invalid_signature(NodeId custodian, CustodyEntry& entry);
   void handle_failure_change(CustodyEntry& entry);
@@ -157,13 +167,7 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener {
                             decommissions_,
                             [this] { return is_catalog_current(); },
                             std::bind_front(&GatewayRole::handle_failure_change, this)};
-  GroundSurvey survey_{agent_.context,
-                       agent_.peers,
-                       agent_.router,
-                       agent_.ledger,
-                       agent_.receiver,
-                       decommissions_,
-                       std::bind_front(&ChainService::handle_wait_change, &chains_)};
+  GroundSurvey survey_;
   VanishedFileMonitor vanished_files_;
   PublicationDriver publication_;
   SpaceReserver space_;
@@ -200,7 +204,7 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener {
                                   shards_.get_object_store(),
                                   [this] { return is_catching_up(); },
                                   std::bind_front(&OutcomeReconciler::find_wait_reason, &reconciler_)};
-  CommandExecutor executor_{agent_.peers, agent_.router, agent_.ledger, catalog_, statuses_, command_log_};
+  CommandExecutor executor_{agent_.ledger, catalog_, statuses_, command_log_, std::bind_front(&GatewayRole::handle_predecessor_abandonment, this)};
   CommandDispatcher commands_;
   FleetMirror mirror_;
   EtaCorrector eta_corrector_{agent_.context, agent_.peers, [this] {

@@ -269,6 +269,7 @@ class NodeEngine final : public Engine {
                                 storage_monitor_,
                                 environment.file_system,
                                 receipts_,
+ disk_monitor_,
                                 archive_monitor_.get(),
                                 environment.use_ingest_threads ? count_encoder_threads() : 0};
     if (agent_.context.is_orbital(environment.self)) return std::make_unique<OrbitalRole>(services);

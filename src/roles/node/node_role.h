@@ -11,6 +11,8 @@
 
 namespace obt {
 
+class DiskMonitor;
+
 struct RoleServices {
   CustodyAgent& agent;
   Catalog& catalog;
@@ -19,6 +21,7 @@ struct RoleServices {
   const StorageMonitor& storage_monitor;
   FileSystem& file_system;
   ReceiptKeeper& receipts;
+  const DiskMonitor& disk_monitor;
   ArchiveMonitor* archive_monitor = nullptr;  // Gateways only.
   int encoder_thread_count = 0;
 

@@ -17,7 +17,7 @@ struct CommandLogTest : testing::Test {
   CommandLog& start_gateway(const Path& data_directory) {
     local_stores.push_back(
         open_custody_store({.directory = data_directory, .use_ingest_threads = false}, disk, loop));
-    return logs.emplace_back(loop, random, problems, *local_stores.back(), store);
+    return logs.emplace_back(loop, random, problems, *local_stores.back(), store, listener);
   }
 
   VirtualScheduler scheduler;
@@ -27,6 +27,7 @@ struct CommandLogTest : testing::Test {
   ProblemRegistry problems;
   GuardedStore store{create_directory_store({"/store", "test"}, disk, random)};
   std::vector<std::unique_ptr<CustodyStore>> local_stores;
+  CommandListener listener;
   std::deque<CommandLog> logs;
 };
 

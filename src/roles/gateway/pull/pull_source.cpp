@@ -22,7 +22,7 @@ PullSource::NodePulls::NodePulls(PullSource& source, NodeId orbital_node)
 
 PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                        ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog,
-                       const SourceTracker& sources, ShardServer& shards, CommandLog& commands,
+                       const SourceTracker& sources, ShardServer& shards, const CommandLog& commands,
                        HistoryGate history_gate)
     : context_(context),
       peers_(peers),
@@ -38,11 +38,6 @@ PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& ro
   restore_state();
   ledger_.subscribe({EntryEvent::kManifestChanged, EntryEvent::kRequestChanged},
                     std::bind_front(&PullSource::update_pull, this));
-  router_.add_handler<StalledPullList>(std::bind_front(&PullSource::handle_stalled_pulls, this));
-  router_.add_handler<InboxCheck>(std::bind_front(&PullSource::handle_inbox_check, this));
-  peers_.ownership_observers.add_observer([this] {
-    for (const auto& [orbital_node, node] : nodes_) resume_requests(orbital_node);
-  });
   shards_.availability_observers.add_observer([this](const CustodyEntry& entry) {
     statuses_.schedule_update(entry.id);
     if (entry.manifest->signer != entry.orbital_node) bookings_.request_estimate(entry.orbital_node);
@@ -50,9 +45,6 @@ PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& ro
   });
   shards_.discovery_observers.add_observer([this](const CustodyEntry& entry) {
     if (context_.is_orbital(entry.orbital_node)) finalize_content(entry);
-  });
-  commands.end_observers.add_observer([this] {
-    for (const auto& [orbital_node, node] : nodes_) handle_log_end(orbital_node);
   });
   offers_.sent_observers.add_observer(std::bind_front(&PullSource::confirm_offers, this));
   data_set_timer_.arm_after(kDataSetReviewInterval);
@@ -268,6 +260,14 @@ void PullSource::apply_decommission(const CustodyEntry& entry) {
 void PullSource::resume_requests(NodeId orbital_node) {
   get_node(orbital_node).issuer.get_follower().schedule_proposal();
   offers_.schedule_offers(orbital_node);
+}
+
+void PullSource::handle_ownership_change() {
+  for (const auto& [orbital_node, node] : nodes_) resume_requests(orbital_node);
+}
+
+void PullSource::handle_command_log_end() {
+  for (const auto& [orbital_node, node] : nodes_) handle_log_end(orbital_node);
 }
 
 void PullSource::read_logs() {

@@ -18,7 +18,7 @@ class PullSource final : private TicketListener {
 
   PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
              ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog, const SourceTracker& sources,
-             ShardServer& shards, CommandLog& commands, HistoryGate history_gate);
+             ShardServer& shards, const CommandLog& commands, HistoryGate history_gate);
 
   void submit_ground_request(Manifest request, const Submission& submission, StatusCallback callback,
                              ErrorCallback error_callback,
@@ -32,6 +32,8 @@ class PullSource final : private TicketListener {
   }
   std::optional<std::uint64_t> find_last_ticket_number(const TransferId& id) const;  // Of the pull's node.
   void handle_decommission_change() { decommission_scan_.start(); }
+  void handle_ownership_change();
+  void handle_command_log_end();
   void handle_report(NodeId orbital_node, const BootId& boot_id);
   void handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice);
   void finalize_mirrored_pull(NodeId orbital_node, const FinalNotice& notice);  // From another gateway.
@@ -43,6 +45,8 @@ class PullSource final : private TicketListener {
   void finalize_content(const CustodyEntry& entry) {
     get_node(entry.orbital_node).issuer.finalize_content(entry.id);
   }
+  void handle_inbox_check(const MessageOrigin& origin, const InboxCheck& answer);
+  void handle_stalled_pulls(const MessageOrigin& origin, const StalledPullList& list);
   void handle_demand(const Demand& demand);
   void update_pull(CustodyEntry& entry);      // Its request has changed, or whether its node knows it.
   void resume_requests(NodeId orbital_node);  // The history gate has opened, or the node has a new owner.
@@ -87,13 +91,11 @@ class PullSource final : private TicketListener {
   void end_report_waits();
   void review_data_sets();
   void submit_request(const CustodyEntry& entry);
-  void handle_inbox_check(const MessageOrigin& origin, const InboxCheck& answer);
   void apply_decommission(const CustodyEntry& entry);
   void amend_final_status(TransferStatus status);  // It derives the reason and the path.
   void notify_stations(const CustodyEntry& entry);
   void update_offer(const CustodyEntry& entry);
   void confirm_offers(NodeId orbital_node, const PullOfferList& list);
-  void handle_stalled_pulls(const MessageOrigin& origin, const StalledPullList& list);
   bool can_remove_obstacle(const CustodyEntry& entry, const StalledPull& pull) const;
   PullOffer describe_offer(const CustodyEntry& entry) const;
   std::optional<Ticket> find_ticket(const CustodyEntry& entry) const;

@@ -27,8 +27,7 @@ DecommissionList::DecommissionList(const NodeContext& context, PeerTable& peers,
       stored_notices_(read_node_record<std::map<NodeId, DecommissionNotice>>(context.store, kNoticesRecord)),
       listing_job_(context.loop, context.problems, {.subject = kListKey, .action = "list decommissioned/"},
                    [this, &store] { return prepare_listing(store); }) {
-  log_.service_observers.add_observer([this](const std::string&) { handle_service_change(); });
-  log_.end_observers.add_observer([this] { listing_job_.schedule_attempt(); });
+
 }
 
 void DecommissionList::handle_peer_status(NodeId node, const PeerStatus& status) {

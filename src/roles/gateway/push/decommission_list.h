@@ -15,6 +15,8 @@ class DecommissionList {
   void add_node(NodeId node, EventLoop::Completion completion);  // Completes once the store has the command.
   void handle_node_heard(NodeId node);                           // It ends the node's decommission.
   void handle_peer_status(NodeId node, const PeerStatus& status);
+  void handle_service_change();  // In the command log.
+  void handle_command_log_end() { listing_job_.schedule_attempt(); }
   std::map<NodeId, DecommissionNotice> list_notices() const;  // For each station's ReturnDetector.
   bool is_decommissioned(NodeId node) const;
   bool is_out_of_service(NodeId node) const;  // Decommissioned, or drained and silent.
@@ -24,7 +26,6 @@ class DecommissionList {
   std::uint64_t get_command_nonce(NodeId node) const;
   void end_decommission(NodeId node);
   void submit_service(NodeId node, const ServiceRecord& service);
-  void handle_service_change();
   void store_notices();
   JobAttempt prepare_listing(ObjectStore& store);
 

@@ -12,7 +12,7 @@ constexpr Duration kContactOpeningTime = 1s;
 constexpr Duration kReplyTime = 10s;
 constexpr Duration kSilenceDetectionDelay = 10s;  // Of a dormant contact.
 constexpr Duration kPushCheckInterval = 1s;
-constexpr Duration kDiskCheckInterval = 1h;  // The problem disk_replaced lasts 24 hours.
+
 constexpr std::size_t kMaximumSearchedPasses = 256;
 constexpr std::string_view kFirstStartTimeRecord = "first_start_time";
 
@@ -29,22 +29,10 @@ MonotonicTime ensure_first_start_time(const NodeContext& context) {
   return context.get_time();
 }
 
-bool is_disk_replaced(const NodeContext& context) {
-  return std::ranges::any_of(context.problems.list_problems(/*maximum_example_count=*/0),
-                             [](const ProblemGroup& group) { return group.kind == "disk_replaced"; });
-}
-
-// Records and returns the earliest possible first start, for a gateway that lost the true one with its disk.
-MonotonicTime reset_first_start_time(const NodeContext& context) {
-  const WallTime first_start_time = kEarliestSetClock;
-  put_node_record(context.store, kFirstStartTimeRecord, first_start_time);
-  return convert_to_monotonic_time(context, first_start_time);
-}
-
 }  // namespace
 
 GroundSurvey::GroundSurvey(const NodeContext& context, PeerTable& peers, MessageRouter& router,
-                           Ledger& ledger, BundleReceiver& receiver, DecommissionList& decommissions,
+                           Ledger& ledger, BundleReceiver& receiver, DecommissionList& decommissions, const DiskMonitor& disk_monitor,
                            std::function<void(NodeId)> handle_wait_change)
     : context_(context),
       peers_(peers),
@@ -52,10 +40,10 @@ GroundSurvey::GroundSurvey(const NodeContext& context, PeerTable& peers, Message
       ledger_(ledger),
       receiver_(receiver),
       decommissions_(decommissions),
+      disk_monitor_(disk_monitor),
       handle_wait_change_(std::move(handle_wait_change)),
       start_time_(ensure_first_start_time(context)) {
   router_.add_handler<SurveyReply>(std::bind_front(&GroundSurvey::handle_reply, this));
-  disk_check_timer_.arm_after(kDiskCheckInterval);
 }
 
 void GroundSurvey::handle_invalid_signature(const CustodyEntry& entry) {
@@ -196,13 +184,9 @@ std::optional<TransferId> GroundSurvey::find_unverified_push(NodeId orbital_node
   return ids.empty() ? std::nullopt : std::optional(*ids.begin());
 }
 
-void GroundSurvey::update_start_time() {
-  if (is_disk_replaced(context_)) start_time_ = reset_first_start_time(context_);
-  disk_check_timer_.arm_after(kDiskCheckInterval);
-}
-
 void GroundSurvey::evaluate_surveys() {
-  if (!surveys_.empty()) update_start_time();
+  // The gateway has lost the time of its first start with its disk.
+  if (disk_monitor_.was_disk_replaced()) start_time_ = convert_to_monotonic_time(context_, kEarliestSetClock);
   for (auto next = surveys_.begin(); next != surveys_.end();) {
     auto& [orbital_node, survey] = *next++;
     std::vector<NodeId> silent_nodes;

@@ -5,6 +5,7 @@
 #include "archive/publication/publisher.h"
 #include "custody/ledger/bundle_receiver.h"
 #include "custody/messaging/outbox.h"
+#include "custody/messaging/disk_monitor.h"
 #include "roles/common/push/messages.h"
 #include "roles/gateway/push/decommission_list.h"
 
@@ -13,7 +14,7 @@ namespace obt {
 class GroundSurvey {
  public:
   GroundSurvey(const NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-               BundleReceiver& receiver, DecommissionList& decommissions,
+               BundleReceiver& receiver, DecommissionList& decommissions, const DiskMonitor& disk_monitor,
                std::function<void(NodeId orbital_node)> handle_wait_change);  // See find_wait_reason().
 
   // See PublisherClient. The ledger has delivered the events of the manifests when the callback runs.
@@ -46,7 +47,7 @@ class GroundSurvey {
   bool is_awaited(const SurveyRequest& request, NodeId silent_node) const;
   bool has_unrecorded_pass(NodeId orbital_node, const ChainHeader& header, NodeId station) const;
   std::optional<TransferId> find_unverified_push(NodeId orbital_node);
-  void update_start_time();
+
   void evaluate_surveys();
 
   const NodeContext& context_;
@@ -55,12 +56,13 @@ class GroundSurvey {
   Ledger& ledger_;
   BundleReceiver& receiver_;
   DecommissionList& decommissions_;
+  const DiskMonitor& disk_monitor_;
   const std::function<void(NodeId)> handle_wait_change_;
   MonotonicTime start_time_ = context_.get_time();
   std::map<NodeId, Survey> surveys_;
   std::map<NodeId, std::set<TransferId>> unverified_ids_;  // By orbital node.
   std::uint64_t last_nonce_ = 0;
-  Timer disk_check_timer_{context_.loop, [this] { update_start_time(); }};
+
   Timer evaluation_timer_{context_.loop, [this] { evaluate_surveys(); }};
   // Its items are the orbital nodes that a ground node has yet to answer for.
   Outbox<NodeId> queries_{

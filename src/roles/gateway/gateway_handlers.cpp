@@ -1,0 +1,156 @@
+// A gateway's handler for each message and event. Each calls its collaborators in the order that they need.
+// Those that concern only pushes are in gateway_pushes.cpp.
+#include "roles/gateway/gateway_role.h"
+
+namespace obt {
+
+void GatewayRole::register_handlers(const RoleServices& services) {
+  const auto bind = [this](auto handler) { return std::bind_front(handler, this); };
+  MessageRouter& router = agent_.router;
+  router.add_handler<NodeReport>(bind(&GatewayRole::handle_node_report));
+  router.add_handler<Demand>(bind(&GatewayRole::handle_demand));
+  router.add_handler<FinalNotice>(bind(&GatewayRole::handle_final_notice));
+  router.add_handler<LogNotice>(std::bind_front(&LogMonitor::handle_notice, &logs_));
+  router.add_handler<StatusList>(std::bind_front(&FleetMirror::handle_status_list, &mirror_));
+  router.add_handler<StalledPullList>(std::bind_front(&PullSource::handle_stalled_pulls, &pulls_));
+  router.add_handler<InboxCheck>(std::bind_front(&PullSource::handle_inbox_check, &pulls_));
+  router.add_handler<CommandList>([this](const MessageOrigin& origin, const CommandList&) {
+    if (agent_.context.is_gateway(origin.node)) command_log_.schedule_read();
+  });
+
+  agent_.ledger.subscribe(kSendEvents, bind(&GatewayRole::offer_to_owner));
+  agent_.signals.query_observers.add_observer(bind(&GatewayRole::handle_custody_query));
+  agent_.claims.signal_observers.add_observer(bind(&GatewayRole::handle_custody_signal));
+  agent_.peers.contact_observers.add_observer(bind(&GatewayRole::handle_contact_change));
+  agent_.peers.status_observers.add_observer(std::bind_front(&DecommissionList::handle_peer_status, &decommissions_));
+  agent_.peers.ownership_observers.add_observer(bind(&GatewayRole::handle_ownership_change));
+  agent_.peers.pause_observers.add_observer([this] { owner_scan_.start(); });
+  topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
+  archive_monitor_.epoch_observers.add_observer(bind(&GatewayRole::handle_new_epoch));
+  archive_monitor_.obstacle_observers.add_observer(bind(&GatewayRole::handle_store_obstacle));
+  services.receipts.recovery_observers.add_observer(std::bind_front(&PublicationDriver::handle_recovery, &publication_));
+  pulls_.log_end_observers.add_observer(bind(&GatewayRole::handle_pull_log_end));
+  statuses_.update_observers.add_observer(bind(&GatewayRole::handle_status_update));
+}
+
+void GatewayRole::handle_node_report(const MessageOrigin& origin, const NodeReport& report) {
+  if (!sources_.apply_report(origin, report)) return;
+  const NodeId node = origin.node;
+  commands_.send_next_commands(node);
+  mirror_.query_inherited_transfers(node);
+  // A restated outcome passes every chain before the head, so the running one must be linked first.
+  if (chains_.is_history_known(node, origin.boot_id)) reconciler_.handle_report(node);
+  bases_.send_requests(node);
+  pulls_.handle_report(node, origin.boot_id);
+  sources_.query_unconfirmed_entries(node);
+}
+
+void GatewayRole::handle_demand(const MessageOrigin& origin, const Demand& demand) {
+  if (origin.path != MessagePath::kDirect || !agent_.context.is_station(origin.node)) return;
+  demands_.set_demand(origin.node, demand);
+  pulls_.handle_demand(demand);
+}
+
+void GatewayRole::handle_contact_change(NodeId peer, ContactState state) {
+  if (state == ContactState::kOpen) decommissions_.handle_node_heard(peer);
+  failures_.handle_contact_change();
+  survey_.handle_contact_change(peer);
+  if (!agent_.context.is_gateway(peer)) return;
+  mirror_.handle_gateway_contact(peer, state);
+  if (state == ContactState::kOpen) logs_.handle_gateway_contact(peer);
+}
+
+void GatewayRole::handle_ownership_change() {
+  publication_.handle_ownership_change();
+  bases_.handle_ownership_change();
+  spill_cleaner_.schedule_cleanup();
+  logs_.handle_ownership_change();
+  pulls_.handle_ownership_change();
+  owner_scan_.start();
+}
+
+void GatewayRole::handle_decommission_change() {
+  failures_.evaluate_all_entries();
+  survey_.handle_decommission_change();
+  publication_.refresh_logs();
+  agent_.signals.broadcast_status();
+  pulls_.handle_decommission_change();
+}
+
+void GatewayRole::handle_new_epoch() {
+  reconciler_.handle_new_epoch();
+  publication_.read_logs();
+  pulls_.read_logs();
+  shard_indexer_.repeat_indexing();
+  spill_cleaner_.schedule_cleanup();
+}
+
+// Another gateway may have decided a transfer, and have stopped before it told anyone.
+void GatewayRole::handle_custody_query(NodeId peer, const CustodyQuery& query) {
+  if (agent_.context.is_gateway(peer)) mirror_.handle_gateway_query(query);
+  if (agent_.context.is_orbital(peer)) publication_.schedule_read(peer);
+  for (const TransferId& id : query.ids) {
+    const CustodyEntry* entry = agent_.ledger.find_entry(id);
+    if (entry != nullptr && entry->direction == Direction::kPush)
+      publication_.schedule_read(entry->orbital_node);
+  }
+}
+
+void GatewayRole::handle_custody_signal(NodeId peer, const CustodySignal& signal) {
+  sources_.apply_signal(peer, signal);
+  mirror_.erase_unknown_transfers(peer, signal);
+  failures_.handle_signal(signal);
+  const auto is_decided_elsewhere = [this](const Holding& holding) {
+    return holding.is_released && !catalog_.has_final_status(holding.id);
+  };
+  if (agent_.context.is_orbital(peer) && std::ranges::any_of(signal.holdings, is_decided_elsewhere))
+    publication_.schedule_read(peer);
+}
+
+void GatewayRole::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {
+  const bool is_from_gateway = agent_.context.is_gateway(origin.node);
+  const CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
+  if (entry != nullptr && entry->direction == Direction::kPull)
+    return pulls_.handle_final_notice(origin.node, *entry, notice);
+  if (origin.node == notice.orbital_node) pulls_.correct_outcome(notice);
+  if (!is_from_gateway) return;
+  if (const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
+      status && status->direction == Direction::kPull && !is_final(status->state) && is_final(notice.state))
+    return pulls_.finalize_mirrored_pull(status->orbital_node, notice);
+  if (notice.receipt) logs_.handle_log_end({notice.orbital_node, *notice.receipt});
+  publication_.handle_final_notice(origin, notice);
+}
+
+void GatewayRole::handle_store_obstacle() {
+  statuses_.schedule_updates();
+  if (!archive_monitor_.get_obstacle()) pulls_.read_logs();  // Other gateways have appended meanwhile.
+}
+
+void GatewayRole::handle_predecessor_abandonment(CustodyEntry& entry) {
+  entry.direction == Direction::kPush ? publication_.abandon_predecessors(entry) : pulls_.abandon_predecessors(entry);
+}
+
+void GatewayRole::handle_status_update(const TransferStatus& status) {
+  mirror_.schedule_status(status);
+  chains_.handle_status(status);
+}
+
+void GatewayRole::handle_pull_log_end(NodeId orbital_node) {
+  for (const NodeId peer : agent_.peers.get_open_peers()) {
+    for (const DemandItem& item : demands_.list_items(peer, orbital_node)) {
+      if (const CustodyEntry* entry = agent_.ledger.find_entry(item.id))
+        agent_.flows.get_flow(peer).offer_entry(*entry);
+    }
+  }
+}
+
+void GatewayRole::handle_command_append() {
+  for (const NodeId gateway : agent_.peers.get_open_gateways()) agent_.router.send_message(gateway, CommandList());
+}
+
+void GatewayRole::handle_command_log_end() {
+  decommissions_.handle_command_log_end();
+  pulls_.handle_command_log_end();
+}
+
+}  // namespace obt
