@@ -28,7 +28,7 @@ class Catalog {
   using Visitor = std::function<void(const TransferStatus&)>;
 
   Catalog(CustodyStore& store, const ClusterConfig& cluster, EventLoop& loop, ProblemRegistry& problems,
-          CatalogOptions options = {});
+          CatalogOptions options = {}, NodeId self = kNoNode);
 
   // For the loop's thread only. They do not block.
   // Ignored if the transfer is final. A final status is an event. A tentative one awaits the next commit.

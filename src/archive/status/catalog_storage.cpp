@@ -27,13 +27,20 @@ void check_stored_serial(CatalogDatabase& database, std::uint64_t written_serial
   }
 }
 
+// An orbital node lists only its own transfers.
+ClusterConfig select_listed_nodes(const ClusterConfig& cluster, NodeId self) {
+  const NodeConfig* node = cluster.find_node(self);
+  if (node == nullptr || node->role != Role::kOrbital) return cluster;
+  return {.archive = cluster.archive, .nodes = {*node}};
+}
+
 }  // namespace
 
 Catalog::Catalog(CustodyStore& store, const ClusterConfig& cluster, EventLoop& loop,
-                 ProblemRegistry& problems, CatalogOptions options)
+                 ProblemRegistry& problems, CatalogOptions options, NodeId self)
     : store_(store),
       cluster_(cluster),
-      initial_cluster_(cluster),
+      initial_cluster_(select_listed_nodes(cluster, self)),
       loop_(loop),
       problems_(problems),
       options_(std::move(options)) {

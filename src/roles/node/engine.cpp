@@ -67,7 +67,7 @@ class NodeEngine final : public Engine {
  public:
   explicit NodeEngine(const EngineEnvironment& environment)
       : store_(open_store(environment, problems_)),
-        catalog_(*store_, environment.cluster, environment.loop, problems_, environment.catalog),
+        catalog_(*store_, environment.cluster, environment.loop, problems_, environment.catalog, environment.self),
         agent_({{environment.cluster, environment.self, environment.random.draw_value<BootId>(),
                  environment.keys, environment.loop, environment.random, environment.link_threads, problems_},
                 *store_,

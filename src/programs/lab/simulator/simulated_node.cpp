@@ -36,16 +36,19 @@ void SimulatedNode::start_process() {
   loop_->set_sync_delay(context_.scenario.get_node(config_.id).sync_delay);
   loop_->set_maximum_store_delay(maximum_store_delay_);
   file_system_.handle_restart();
-  cluster_ = context_.cluster;
+  initial_cluster_.reset();
   if (const std::optional<StationAddition>& addition = context_.settings.station_addition;
-      addition && !knows_added_station_)
-    std::erase_if(cluster_.nodes, [&](const NodeConfig& node) { return node.id == addition->station; });
-  link_threads_.emplace(LinkDevices{cluster_, *loop_, *this, this}, config_.id, *loop_);
+      addition && !knows_added_station_) {
+    std::erase_if(initial_cluster_.emplace(context_.cluster).nodes,
+                  [&](const NodeConfig& node) { return node.id == addition->station; });
+  }
+  const ClusterConfig& cluster = initial_cluster_ ? *initial_cluster_ : context_.cluster;
+  link_threads_.emplace(LinkDevices{cluster, *loop_, *this, this}, config_.id, *loop_);
   try {
     if (config_.role == Role::kArchive)
       archive_ = open_archive(context_.cluster.archive, config_.name, file_system_, random_);
     engine_ = create_engine(
-        {.cluster = cluster_,
+        {.cluster = cluster,
          .self = config_.id,
          .initial_plan = context_.initial_plan,
          .keys = keys_,
@@ -135,7 +138,7 @@ void SimulatedNode::reload_cluster() {
   knows_added_station_ = true;
   if (!is_running()) return;
   loop_->run_callback([this] {
-    cluster_.nodes = context_.cluster.nodes;
+    if (initial_cluster_) initial_cluster_->nodes = context_.cluster.nodes;
     engine_->handle_cluster_change();
   });
 }

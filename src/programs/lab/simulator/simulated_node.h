@@ -90,7 +90,7 @@ class SimulatedNode final : private DatagramSocket, private StreamNetwork, priva
   SimulatedFileSystem& store_disk_;
   NodeFileSystem file_system_;
   SimulatedCatalogFile catalog_file_;
-  ClusterConfig cluster_;  // As the process has read it.
+  std::optional<ClusterConfig> initial_cluster_;  // Set if the process has started without an added station.
   bool knows_added_station_ = false;
   SeededRandom random_;
   NodeKeyRing keys_;
