@@ -18,6 +18,11 @@ SCALING_OPTIONS = "--duration 30s --submission-fraction 0.6 --bandwidth-scale 0.
 SUBMISSION_SECONDS = 30
 REAL_PASS_OPTIONS = "--duration 600s --time-scale 1 --bandwidth-scale 0.01"
 LARGEST_OPTIONS = f"{SCALING_OPTIONS} --orbital-count 1024 --station-count 128 --archive-count 8"
+# The simulator has one thread, so its largest fleet runs for 16 s, with short passes and a light load.
+SIMULATED_OPTIONS = (
+    "--file-size-scale 0.2 --duration 12s --submission-fraction 0.4 --time-scale 400 --bandwidth-scale 0.02"
+    " --push-load 0.3 --pull-load 0.1"
+)
 
 
 def generate_fleet(directory: Path, options: str) -> Path:
@@ -147,6 +152,13 @@ def write_takeover(directory: Path) -> None:
     write_lines(directory / "events.csv", events)
 
 
+def write_simulated_fleet(directory: Path, options: str, events: list[str]) -> None:
+    subprocess.run([OBT, "lab", "generate", directory, *f"{SIMULATED_OPTIONS} {options}".split()], check=True)
+    settings = directory / "scenario.toml"
+    settings.write_text(re.sub(r"(?<=drain_s = ).*", "4", settings.read_text()))
+    write_lines(directory / "events.csv", ["time,action,target,duration_s", *events])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
@@ -159,6 +171,14 @@ def main() -> None:
     generate_fleet(root / "scaling_1024", LARGEST_OPTIONS)
     for protocol in ("tcp", "compact"):
         add_ground_faults(generate_fleet(root / f"faults_1024_{protocol}", LARGEST_OPTIONS), protocol)
+    write_simulated_fleet(root / "simulated_48", "", [])
+    gateway_faults = ["4,wipe,archive-3,3", "5,pause,archive-7,4", "6,kill,archive-15,3"]
+    other_faults = ["3,kill,mcmurdo-8,2", "5,kill,sat-3155,0.55", "7,partition,hartebeesthoek-1,3"]
+    write_simulated_fleet(
+        root / "simulated_4096",
+        "--orbital-count 4096 --station-count 256 --archive-count 32",
+        sorted(gateway_faults + other_faults),
+    )
     write_takeover(root / "gateway_takeover")
     write_busy_station(root / "station_100_contacts", 100)
     write_busy_station(root / "station_400_contacts", 400)
