@@ -13,7 +13,7 @@ partly partitioned, and the gateway has more code than before, not less.
 
 ## The largest simulation
 
-BIGRESULT
+`simulated_4096` of `benchmarks/generate_scale_scenarios.py` is 4,096 x 256 x 32 with uneven traffic and six faults. It starts and advances, but no run has been completed.
 
 It first needed 41 GB, nearly all of it the simulator's own: 4 MiB of equal filler pages for each disk's reserve (18 GB), and two copies of the cluster's
 configuration for each node (18 GB). Without them it takes 5 to 6 GB. A fifth of its time then went to `GroundSurvey`, because the first contact of each satellite

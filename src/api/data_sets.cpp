@@ -134,20 +134,27 @@ std::optional<TransferStatus> find_waiting_pull(const ApiCall& call, const Trans
   return find_pull(call, data_sets, lists, id);
 }
 
-CatalogPage list_all_statuses(const ApiCall& call, const CatalogQuery& query) {
+StatusPage list_all_statuses(const ApiCall& call, const CatalogQuery& query, std::string store_error) {
   DataSetList data_sets = list_pending_data_sets(call);
-  CatalogPage page = call.node.get_catalog().list_statuses(query);
+  StatusPage page{call.node.get_catalog().list_statuses(query)};
   if (data_sets.empty()) return page;
   std::map<TransferId, TransferStatus> matches;
   for (TransferStatus& status : page.statuses) matches.emplace(status.id, std::move(status));
   std::ranges::sort(data_sets, std::greater(), [](const auto& data_set) { return data_set->request.id; });
   ShardListStore lists(*call.node.get_archive().get_object_store());
   for (const auto& data_set : data_sets) {
-    if (matches.size() > query.limit && data_set->request.id.creation_ms < matches.begin()->first.creation_ms)
-      break;
-    add_waiting_matches(*data_set, call.get_name_lookup()(data_set->request.orbital_node), lists, query,
-                        matches);
+    const bool is_page_full =
+        matches.size() > query.limit && data_set->request.id.creation_ms < matches.begin()->first.creation_ms;
+    if (is_page_full || !store_error.empty()) break;
+    try {
+      add_waiting_matches(*data_set, call.get_name_lookup()(data_set->request.orbital_node), lists, query,
+                          matches);
+    } catch (const Error& error) {
+      store_error = error.what();
+    }
   }
+  if (!store_error.empty())
+    page.warning = "the pulls of data sets that have no ticket yet are not listed: " + store_error;
   page.is_truncated |= matches.size() > query.limit;
   if (matches.size() > query.limit) matches.erase(matches.begin());
   page.statuses.clear();

@@ -107,7 +107,7 @@ void mark_vanished_file(const ApiCall& call, TransferStatus& status) {
 HttpResponse list_transfers(const ApiCall& call) {
   Overview overview = collect_overview(call);
   const CatalogQuery query = parse_transfer_query(call);
-  CatalogPage page = list_all_statuses(call, query);
+  StatusPage page = list_all_statuses(call, query, overview.snapshot.store_error);
   call.node.get_catalog().remove_uncommitted_changes(page.statuses);
   std::erase_if(page.statuses, [&](const TransferStatus& status) {
     return !query.states.empty() && !query.states.contains(get_reported_state(status));
@@ -119,6 +119,7 @@ HttpResponse list_transfers(const ApiCall& call) {
   document.add_field("role", to_string(call.node.get_self().role));
   document.add_field("time", snapshot.time);
   document.add_field("is_catching_up", snapshot.is_catching_up);
+  if (!page.warning.empty()) document.add_field("warning", page.warning);
   document.add_field("plan_version", snapshot.plan->get_version());
   document.add_field("storage", Json{{"capacity_bytes", summary.capacity_bytes},
                                      {"used_bytes", summary.used_bytes},

@@ -79,6 +79,16 @@ def test_commands_apply_to_a_waiting_pull_and_no_request_overtakes_it(cluster):
     assert deliver_pulls(cluster, single_pull) == expected
 
 
+def test_status_says_that_it_omits_waiting_pulls_while_the_store_is_unavailable(cluster):
+    cluster.run_command("archive-1", *PULL)
+    wait_until(lambda: len(list((cluster.store / "pulls" / "sat-01").iterdir())) == 2)
+    cluster.store.rename(cluster.store.with_name("unmounted"))
+    wait_until(lambda: "store_empty" in cluster.list_problem_kinds())
+    status = cluster.run_json("archive-1", "status")
+    assert status["counts"]["queued"] == SHARD_COUNT
+    assert "are not listed" in status["warning"]
+
+
 def test_gateway_logs_a_data_set_again_that_the_store_has_lost(cluster):
     pulls = cluster.run_json("archive-1", *PULL)["transfers"]
     wait_until(lambda: len(list((cluster.store / "pulls" / "sat-01").iterdir())) == 2)

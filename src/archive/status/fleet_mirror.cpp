@@ -31,7 +31,8 @@ FleetMirror::FleetMirror(NodeContext& context, const PeerTable& peers, MessageRo
       storage_(storage),
       auditor_(auditor),
       catalog_(catalog),
-      statuses_(statuses), apply_commands_(std::move(apply_commands)) {
+      statuses_(statuses),
+      apply_commands_(std::move(apply_commands)) {
   for (const NodeId gateway : context_.cluster.list_nodes(Role::kArchive)) record_backlog(gateway);
 }
 

@@ -14,8 +14,8 @@ class FleetMirror {
 
   // apply_commands may change a pending status that comes from its owner.
   FleetMirror(NodeContext& context, const PeerTable& peers, MessageRouter& router, Ledger& ledger,
-              const StorageMonitor& storage, ClaimAuditor& auditor, Catalog& catalog, StatusPublisher& statuses,
-              StatusEditor apply_commands);
+              const StorageMonitor& storage, ClaimAuditor& auditor, Catalog& catalog,
+              StatusPublisher& statuses, StatusEditor apply_commands);
 
   void schedule_status(const TransferStatus& status);
   void schedule_summary();

@@ -15,7 +15,8 @@ constexpr std::size_t kMaximumSampleBytes = 8 * kKibibyte;  // Of one pass.
 }  // namespace
 
 SourceTracker::SourceTracker(NodeContext& context, const PeerTable& peers, MessageRouter& router,
-                             Ledger& ledger, ClaimAuditor& auditor, const Catalog& catalog, PassHistory& passes, Ledger::EntryHandler handle_knowledge)
+                             Ledger& ledger, ClaimAuditor& auditor, const Catalog& catalog,
+                             PassHistory& passes, Ledger::EntryHandler handle_knowledge)
     : context_(context),
       peers_(peers),
       router_(router),

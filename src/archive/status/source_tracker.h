@@ -25,7 +25,8 @@ struct SourceKnowledge {
 
 class SourceTracker {
  public:
-  // handle_knowledge runs when get_knowledge() has changed for an entry, or the contact with its node has ended.
+  // handle_knowledge runs when get_knowledge() has changed for an entry, or the contact with its node has
+  // ended.
   SourceTracker(NodeContext& context, const PeerTable& peers, MessageRouter& router, Ledger& ledger,
                 ClaimAuditor& auditor, const Catalog& catalog, PassHistory& passes,
                 Ledger::EntryHandler handle_knowledge);
@@ -69,8 +70,7 @@ class SourceTracker {
   std::map<NodeId, Source> sources_;
   EntryTable<SourceKnowledge> knowledge_{ledger_};
   std::map<NodeId, MonotonicTime> contact_expiries_;
-  LedgerScan expiry_scan_{context_.loop, ledger_,
-                          handle_knowledge_};
+  LedgerScan expiry_scan_{context_.loop, ledger_, handle_knowledge_};
   Timer expiry_timer_{context_.loop, [this] { expire_contacts(); }};
 };
 

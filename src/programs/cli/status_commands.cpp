@@ -52,6 +52,7 @@ std::string format_node_summary(const Json& page) {
   text.back() = '\n';
   if (page.value("is_catching_up", false))
     text += "This list may be outdated: the node has not read all of the archive's records yet.\n";
+  if (page.contains("warning")) text += fmt::format("Warning: {}\n", page["warning"].get<std::string>());
   return text;
 }
 

@@ -29,7 +29,8 @@ CommandDispatcher::CommandDispatcher(EventLoop& loop, PeerTable& peers, MessageR
 }
 
 void CommandDispatcher::remove_commands(const CustodyEntry& entry) {
-  for (Outbox<TransferId>* outbox : {&commands_, &verdicts_}) outbox->remove_item(entry.orbital_node, entry.id);
+  for (Outbox<TransferId>* outbox : {&commands_, &verdicts_})
+    outbox->remove_item(entry.orbital_node, entry.id);
 }
 
 void CommandDispatcher::update_command(const CustodyEntry& entry) {

@@ -128,8 +128,7 @@ void CommandExecutor::update_entry(CustodyEntry& entry) {
   };
   if (take_new_command(kAbandon) != nullptr) entry.is_abandonment_requested = true;
   update_priority(entry);
-  if (entry.manifest && take_new_command(kAbandonPredecessors) != nullptr)
-    abandon_predecessors_(entry);
+  if (entry.manifest && take_new_command(kAbandonPredecessors) != nullptr) abandon_predecessors_(entry);
 }
 
 // The log's priority is requested for as long as it is newer than the manifest's.

@@ -22,13 +22,15 @@ void GatewayRole::register_handlers(const RoleServices& services) {
   agent_.signals.query_observers.add_observer(bind(&GatewayRole::handle_custody_query));
   agent_.claims.signal_observers.add_observer(bind(&GatewayRole::handle_custody_signal));
   agent_.peers.contact_observers.add_observer(bind(&GatewayRole::handle_contact_change));
-  agent_.peers.status_observers.add_observer(std::bind_front(&DecommissionList::handle_peer_status, &decommissions_));
+  agent_.peers.status_observers.add_observer(
+      std::bind_front(&DecommissionList::handle_peer_status, &decommissions_));
   agent_.peers.ownership_observers.add_observer(bind(&GatewayRole::handle_ownership_change));
   agent_.peers.pause_observers.add_observer([this] { owner_scan_.start(); });
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
   archive_monitor_.epoch_observers.add_observer(bind(&GatewayRole::handle_new_epoch));
   archive_monitor_.obstacle_observers.add_observer(bind(&GatewayRole::handle_store_obstacle));
-  services.receipts.recovery_observers.add_observer(std::bind_front(&PublicationDriver::handle_recovery, &publication_));
+  services.receipts.recovery_observers.add_observer(
+      std::bind_front(&PublicationDriver::handle_recovery, &publication_));
   pulls_.log_end_observers.add_observer(bind(&GatewayRole::handle_pull_log_end));
   statuses_.update_observers.add_observer(bind(&GatewayRole::handle_status_update));
 }
@@ -127,7 +129,8 @@ void GatewayRole::handle_store_obstacle() {
 }
 
 void GatewayRole::handle_predecessor_abandonment(CustodyEntry& entry) {
-  entry.direction == Direction::kPush ? publication_.abandon_predecessors(entry) : pulls_.abandon_predecessors(entry);
+  entry.direction == Direction::kPush ? publication_.abandon_predecessors(entry)
+                                      : pulls_.abandon_predecessors(entry);
 }
 
 void GatewayRole::handle_status_update(const TransferStatus& status) {
@@ -145,7 +148,8 @@ void GatewayRole::handle_pull_log_end(NodeId orbital_node) {
 }
 
 void GatewayRole::handle_command_append() {
-  for (const NodeId gateway : agent_.peers.get_open_gateways()) agent_.router.send_message(gateway, CommandList());
+  for (const NodeId gateway : agent_.peers.get_open_gateways())
+    agent_.router.send_message(gateway, CommandList());
 }
 
 void GatewayRole::handle_command_log_end() {

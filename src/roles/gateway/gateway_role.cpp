@@ -12,13 +12,16 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       archive_monitor_(*services.archive_monitor),
       encoder_(agent_.context.loop, *archive.get_object_store(), services.encoder_thread_count),
       payloads_(agent_.context, agent_.peers, agent_.ledger, catalog_, archive.get_object_store(), encoder_),
-      sources_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, catalog_, services.passes, std::bind_front(&GatewayRole::handle_source_knowledge, this)),
+      sources_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, catalog_,
+               services.passes, std::bind_front(&GatewayRole::handle_source_knowledge, this)),
       shards_(agent_.context, agent_.ledger, replies_, archive, catalog_, payloads_,
               sources_.get_summaries()),
-      command_log_(agent_.context.loop, agent_.context.random, agent_.context.problems, agent_.context.store, *archive.get_object_store(), *this),
+      command_log_(agent_.context.loop, agent_.context.random, agent_.context.problems, agent_.context.store,
+                   *archive.get_object_store(), *this),
       decommissions_(agent_.context, agent_.peers, agent_.router, command_log_, *archive.get_object_store(),
                      [this] { handle_decommission_change(); }),
-      survey_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.receiver, decommissions_, services.disk_monitor, std::bind_front(&ChainService::handle_wait_change, &chains_)),
+      survey_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.receiver, decommissions_,
+              services.disk_monitor, std::bind_front(&ChainService::handle_wait_change, &chains_)),
       vanished_files_(agent_.context.loop, agent_.context.problems, {catalog_, archive.get_object_store()},
                       agent_.context.cluster.get_node(agent_.context.self).name),
       publication_(services.get_publisher_environment(), archive, agent_.context, agent_.peers, agent_.router,
@@ -55,7 +58,8 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       commands_(agent_.context.loop, agent_.peers, agent_.router, agent_.ledger, sources_, statuses_,
                 std::bind_front(&FailureDetector::find_failure, &failures_),
                 std::bind_front(&PullSource::find_abandoned_prefix, &pulls_)),
-      mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, storage_monitor_, agent_.auditor, catalog_, statuses_, std::bind_front(&CommandExecutor::apply_commands, &executor_)) {
+      mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, storage_monitor_, agent_.auditor,
+              catalog_, statuses_, std::bind_front(&CommandExecutor::apply_commands, &executor_)) {
   record_deferred_deletions(agent_.context.store, *archive.get_object_store());
   register_handlers(services);
   connect_pushes();

@@ -107,7 +107,9 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
   void handle_predecessor_abandonment(CustodyEntry& entry);
   void handle_pull_log_end(NodeId orbital_node);
   void handle_status_update(const TransferStatus& status);
-  void handle_transfer_commands(const std::vector<TransferId>& ids) override { executor_.handle_logged_commands(ids); }
+  void handle_transfer_commands(const std::vector<TransferId>& ids) override {
+    executor_.handle_logged_commands(ids);
+  }
   void handle_service_command() override { decommissions_.handle_service_change(); }
   void handle_command_append() override;
   void handle_command_log_end() override;
@@ -204,7 +206,8 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
                                   shards_.get_object_store(),
                                   [this] { return is_catching_up(); },
                                   std::bind_front(&OutcomeReconciler::find_wait_reason, &reconciler_)};
-  CommandExecutor executor_{agent_.ledger, catalog_, statuses_, command_log_, std::bind_front(&GatewayRole::handle_predecessor_abandonment, this)};
+  CommandExecutor executor_{agent_.ledger, catalog_, statuses_, command_log_,
+                            std::bind_front(&GatewayRole::handle_predecessor_abandonment, this)};
   CommandDispatcher commands_;
   FleetMirror mirror_;
   EtaCorrector eta_corrector_{agent_.context, agent_.peers, [this] {

@@ -67,7 +67,8 @@ class NodeEngine final : public Engine {
  public:
   explicit NodeEngine(const EngineEnvironment& environment)
       : store_(open_store(environment, problems_)),
-        catalog_(*store_, environment.cluster, environment.loop, problems_, environment.catalog, environment.self),
+        catalog_(*store_, environment.cluster, environment.loop, problems_, environment.catalog,
+                 environment.self),
         agent_({{environment.cluster, environment.self, environment.random.draw_value<BootId>(),
                  environment.keys, environment.loop, environment.random, environment.link_threads, problems_},
                 *store_,
@@ -269,7 +270,7 @@ class NodeEngine final : public Engine {
                                 storage_monitor_,
                                 environment.file_system,
                                 receipts_,
- disk_monitor_,
+                                disk_monitor_,
                                 archive_monitor_.get(),
                                 environment.use_ingest_threads ? count_encoder_threads() : 0};
     if (agent_.context.is_orbital(environment.self)) return std::make_unique<OrbitalRole>(services);

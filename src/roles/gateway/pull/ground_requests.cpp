@@ -247,11 +247,13 @@ void GroundRequests::reject_request(const Request& request, bool may_be_logged) 
       last_error_ ? last_error_->what() : fmt::format("no reply within {} s", to_seconds(kStoreTimeout));
   const bool has_key = !request.submission.idempotency_key.empty();
   if (has_key || may_be_logged) {
+    TransferId pull_id = request.ticket.request.id;
+    if (request.data_set) ++pull_id.nonce;  // Its first pull.
     return request.error_callback(
         {ErrorCode::kUnavailable,
          "the archive's store has not confirmed the request ({}), but may have it; {}", cause,
          has_key ? "repeat it with the same idempotency key"
-                 : "once the store works, check with: obt status " + to_string(request.ticket.request.id)});
+                 : "once the store works, check with: obt status " + to_string(pull_id)});
   }
   if (request.submission.has_batch_failed && std::exchange(*request.submission.has_batch_failed, true))
     return request.error_callback({ErrorCode::kUnavailable, "an earlier item of the batch was not accepted"});

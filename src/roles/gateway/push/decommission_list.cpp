@@ -26,9 +26,7 @@ DecommissionList::DecommissionList(const NodeContext& context, PeerTable& peers,
       handle_change_(std::move(handle_change)),
       stored_notices_(read_node_record<std::map<NodeId, DecommissionNotice>>(context.store, kNoticesRecord)),
       listing_job_(context.loop, context.problems, {.subject = kListKey, .action = "list decommissioned/"},
-                   [this, &store] { return prepare_listing(store); }) {
-
-}
+                   [this, &store] { return prepare_listing(store); }) {}
 
 void DecommissionList::handle_peer_status(NodeId node, const PeerStatus& status) {
   if (context_.is_station(node) && status.service && status.service->version <= kMaximumReportedVersion)

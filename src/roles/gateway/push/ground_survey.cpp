@@ -32,8 +32,8 @@ MonotonicTime ensure_first_start_time(const NodeContext& context) {
 }  // namespace
 
 GroundSurvey::GroundSurvey(const NodeContext& context, PeerTable& peers, MessageRouter& router,
-                           Ledger& ledger, BundleReceiver& receiver, DecommissionList& decommissions, const DiskMonitor& disk_monitor,
-                           std::function<void(NodeId)> handle_wait_change)
+                           Ledger& ledger, BundleReceiver& receiver, DecommissionList& decommissions,
+                           const DiskMonitor& disk_monitor, std::function<void(NodeId)> handle_wait_change)
     : context_(context),
       peers_(peers),
       router_(router),

@@ -4,8 +4,8 @@
 
 #include "archive/publication/publisher.h"
 #include "custody/ledger/bundle_receiver.h"
-#include "custody/messaging/outbox.h"
 #include "custody/messaging/disk_monitor.h"
+#include "custody/messaging/outbox.h"
 #include "roles/common/push/messages.h"
 #include "roles/gateway/push/decommission_list.h"
 
