@@ -38,6 +38,15 @@ class MultipathShard::Subflow final : SocketDecorator, ShardClient {
     owner_.send_relayed_(hop->second, batch, datagram_size);
   }
 
+  bool has_send_threads() const override { return get_socket().has_send_threads(); }
+
+  void send_plaintext(NodeId peer, const Buffer& batch, std::size_t datagram_size,
+                      const SharedEncryptor& encryptor) override {
+    if (links.get_context().relay_hops.contains(peer))
+      return SocketDecorator::send_plaintext(peer, batch, datagram_size, encryptor);
+    get_socket().send_plaintext(peer, batch, datagram_size, encryptor);
+  }
+
   void handle_contact_state(NodeId peer, ContactState state) override {
     if (index_ != kPrimarySubflow) return;
     if (state == ContactState::kClosed) owner_.close_secondary_subflows(peer);
