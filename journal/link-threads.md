@@ -3,6 +3,8 @@
 **Problem.** One event loop ran the ledger, queries and plan loads, and also paced and decrypted every packet. A large plan
 stalled a station for 1.2 s, and a space contact closes after 0.5 s of silence. With 160 contacts, efficiency was 0.5.
 
+Later work spread one contact over several threads: [fast-links.md](fast-links.md).
+
 ## Design
 
 The existing link code became a `LinkShard`, unchanged, and a node runs one on each link thread. Engine and shards exchange
