@@ -89,6 +89,12 @@ It has zeros wherever no match reads it. My first rule used a delta only if it w
 
 A satellite must still repeat the whole compression of a revised file, so four cores decode a gzip delta at only 6 Mbit/s of payload. Decoding then ends after the pass.
 
+## Large shards
+
+One truncated gzip stream of 2 GB went through real processes on 4 shared cores: ratio 1.756, and a pull of 384 s, which is 23.7 Mbit/s. The gateway peaked at 1,254 MiB, but the satellite at
+1,919. Only the bzip3 step was limited to one thread a core, so further parts held their text and matches meanwhile. The limit now covers a whole block. The first 250 MB of that
+stream then peaked at 1,220 and 1,190 MiB. I did not repeat the run of 2 GB, nor run the shorter one without the limit.
+
 ## What a satellite of 0.4.0 loses
 
 The store keeps one recompressed payload. A satellite that has announced no payload version gets the put's payload, so Parquet with snappy falls from 1.38 to 1.18 for it.

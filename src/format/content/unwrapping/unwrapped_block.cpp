@@ -2,6 +2,7 @@
 
 #include "format/content/lz77/match_coder.h"
 #include "format/content/payload/byte_codecs.h"
+#include "format/content/payload/codec_memory.h"
 #include "format/content/unwrapping/jpeg_codec.h"
 
 namespace obt {
@@ -212,6 +213,9 @@ Bytes encode_unwrapped_body(std::vector<ScannedSegment> segments, const BaseBloc
 }
 
 void decode_unwrapped_body(ByteView bytes, const RangeReader& read_base, MutableByteView output) {
+  // A node may start more parts than it has cores, and each would hold its text and its matches.
+  static ResourcePool threads(count_bzip3_threads());
+  const ResourcePool::Reservation reservation(threads, 1);
   auto body = decode_value<UnwrappedBody>(bytes);
   check_item_count(body.segments);
   const bool is_delta = body.text.is_delta;
