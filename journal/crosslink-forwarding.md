@@ -139,13 +139,9 @@ Not measured: the fleet's waits on real processes, the antenna time that keeps t
 
 ## What remains
 
-Each part touches other files, except that 1 and 2 both add a few lines to `relay_shard.cpp`.
-
 | Part | Work | Files |
 |---|---|---|
 | 1. Repair on each hop | Keep a crosslink's datagrams for two round trips, and repeat those that its reports show as lost. Repeated datagrams arrive late, so check the reordering window and the delay samples. The goal is the bundle column above, less 6 points where a crosslink is the bottleneck. | `session/connection`, a new `relay/hop_repair` |
-| 2. Sharing of crosslinks | Only downlinks have an arbiter, so flows that cross on a ring compete by delay, whatever their claims. Let each relay arbitrate its outgoing crosslinks, and narrow the grants that pass through it. Then limit uplink rates too, which needs a frame from source to station. | `relay/circuit_table`, `pass_arbiter` |
-| 3. Several routes to one station | Two antennas of one station, and both directions of a ring. It needs one session for each route below `LinkLayer`, as faster links do. | `relay/route_table`, `source_circuits`, `threads/` |
+| 2, 3 and 7. Sharing of crosslinks, several routes to one station, status | Done: see `crosslink-shares.md`, which replaces the routes, grants and rate limits above. | |
 | 4 to 6. Plans, ETAs and the planner | Done: see `plan-distribution.md` and `crosslink-routing.md`. | |
-| 7. Status | Relayed bytes in the holder's pass record, by source; crosslinks and routes in `/v1/links`, the metrics and the dashboard; a reason that names who has the grant; rings in `make demo`. | `archive/status/pass_*`, `api/` |
 | 8. Neighbors as caches for pulls | Needs bundles on a crosslink, which today carries none. | `roles/orbital/pull/`, a new neighbor client |

@@ -297,7 +297,7 @@ TEST_P(CompactCrosslinkTest, PriorityHoldsOnASharedCrosslink) {
   add_transfer(chain[3], 4s, 3s).priority = 1;
   for (const bool is_planned : {true, false}) {
     if (!is_planned) scenario.crosslink_plan.clear();
-    EXPECT_LT(get_visible_time(run_fleet(), 1), 8500ms) << is_planned;
+    EXPECT_LT(get_visible_time(run_fleet(), 1), 9s) << is_planned;  // An equal share takes over 11 s.
   }
 }
 

@@ -223,8 +223,13 @@ std::vector<Duration> compute_ideal_push_latencies(const RunIndex& run, OutageMo
   }
   std::ranges::stable_sort(pushes, {}, &ScenarioTransfer::time);
   std::vector<Duration> latencies = compute_completion_times(pushes, SpaceNetwork(std::move(edges)));
+  // Without its crosslinks, the run would have used all of its drain time.
+  const Duration end_time =
+      model == OutageModel::kExcludeCrosslinks
+          ? std::max(run.observation.end_time, run.scenario.duration + run.scenario.drain)
+          : run.observation.end_time;
   for (std::size_t index = 0; index < pushes.size(); ++index)
-    latencies[index] = std::min(latencies[index], run.observation.end_time) - pushes[index]->time;
+    latencies[index] = std::min(latencies[index], end_time) - pushes[index]->time;
   return latencies;
 }
 

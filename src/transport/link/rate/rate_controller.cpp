@@ -26,8 +26,11 @@ constexpr Duration kPlanVerificationDuration = 150ms;
 // A share of a link.
 constexpr double kRateLimitPerShare = 1.08;  // The excess keeps a queue at the bottleneck.
 constexpr double kRateFloorPerShare = 0.98;
-constexpr double kFloorlessQueueRatio = 1.8;            // Of the target.
-constexpr double kUnsharedFloorPerExpectedRate = 0.25;  // Without a share, for the last packets and repairs.
+constexpr double kFloorlessQueueRatio = 1.8;  // Of the target.
+// Without a share, for the last packets and repairs.
+constexpr double kUnsharedLimitPerExpectedRate = 0.25;
+constexpr double kUnsharedFloorPerExpectedRate = 0.04;
+constexpr double kCongestedLossFraction = 0.3;
 constexpr double kPlausibleCapacityPerShare = 0.8;
 constexpr double kSuspectSharedLossFraction = 0.08;
 constexpr Duration kSharedQueueDrainDuration = 60ms;
@@ -136,8 +139,11 @@ void RateController::set_expected_rate(MonotonicTime now, BitRate expected_rate)
 void RateController::set_share(MonotonicTime now, std::optional<BitRate> share) {
   const double previous_share = std::exchange(share_, to_bytes_per_second(share.value_or(BitRate())));
   has_zero_share_ = share == BitRate{};
-  rate_limit_ = share ? clamp_rate(has_zero_share_ ? get_rate_floor() : kRateLimitPerShare * share_)
-                      : to_bytes_per_second(kMaximumRate);
+  if (!has_zero_share_) {
+    rate_limit_ = share ? clamp_rate(kRateLimitPerShare * share_) : to_bytes_per_second(kMaximumRate);
+  } else {
+    rate_limit_ = clamp_rate(kUnsharedLimitPerExpectedRate * expected_rate_);
+  }
   if (std::min(capacity_, previous_share) >= kPlausibleCapacityPerShare * share_ ||
       previous_share < kPlausibleCapacityPerShare * share_)
     share_confirmation_time_ = now;
@@ -147,8 +153,11 @@ void RateController::set_share(MonotonicTime now, std::optional<BitRate> share) 
 // Each contact would drain a common queue as if it alone had built it, and together they would leave the link
 // idle. The shares fit the link, unless its plan is wrong.
 double RateController::get_rate_floor() const {
-  if (has_zero_share_) return kUnsharedFloorPerExpectedRate * expected_rate_;
   const bool has_long_queue = queue_.get_delay() > kFloorlessQueueRatio * queue_.get_target_delay();
+  if (has_zero_share_) {
+    const bool is_congested = has_long_queue || sustained_.loss_fraction > kCongestedLossFraction;
+    return (is_congested ? kUnsharedFloorPerExpectedRate : kUnsharedLimitPerExpectedRate) * expected_rate_;
+  }
   return is_share_plausible_ && !has_long_queue ? kRateFloorPerShare * share_ : 0;
 }
 
