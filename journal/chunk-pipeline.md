@@ -98,7 +98,10 @@ On a tmpfs of 1,200 MiB, a payload of 1.05 GB was refused twice before, and acce
 The worst gap was `get` of a directory, which stored the archive and then copied each member. The pipeline alone had gained nothing there.
 The bold figures are regressions that I had caused and not foreseen. Slices read each small file with direct I/O, and now use the page cache as the
 serial path does. Small files crossed the Unix socket, probably in lockstep with its buffer of 208 KiB, and such a directory now has a plain body.
-`put` of text is bound by zstd's level 9.
+In one run on the busy machine, `verify` then took 0.55 s against 0.60 before all changes, and `push` 1.61 against 1.59. `put` of text is bound by zstd's level 9.
+
+`get` from S3 reached 0.69 to 1.05 of rclone in three runs, on the busy machine only. It takes 2.9 CPU s/GB to rclone's 1.3, because the bytes cross a second
+socket and are hashed. Reserving each response's size and a larger receive buffer had saved 0.35.
 
 The CLI takes 19 to 22 ms before it does anything, and a small push adds 3. All of it is the loading of 58 shared libraries. Preloaded one at a time
 into `/bin/true`, libcurl with GnuTLS, Kerberos and LDAP takes 7.3 ms, libarchive with ICU 3.8, and OpenSSL 2.1. Highway 1.0.3 takes 5.1, mostly in an
