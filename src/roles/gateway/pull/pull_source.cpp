@@ -346,6 +346,11 @@ void PullSource::handle_outcome(const PullOutcome& outcome) {
   if (request.state == TransferState::kVisible)
     get_node(request.orbital_node)
         .loss_detector.handle_visible_outcome(shards_.get_ticket_number(request.id));
+  // The gateway that has refused the pull did not know its outcome, which a restored store has lost.
+  if (const std::optional<TransferStatus> known = catalog_.find_status(request.id);
+      known && known->state == TransferState::kVisible && outcome.refusal_reason)
+    get_node(request.orbital_node)
+        .issuer.add_outcome(request, known->state, known->sequence, *known->final_time);
   TransferStatus status = describe_manifest(request);
   if (const std::optional<TransferStatus> known = catalog_.find_status(request.id);
       known && overrides_outcome(request.state, known->state) && !outcome.refusal_reason) {
