@@ -73,6 +73,8 @@ used the set-up of `benchmarks/end_rates.py` and added CPU time by thread. The h
 
 The threads cost the sender 0.4 s/GB and the station 0.2. Preallocating the station's file, so that its writes overlap, gained nothing (17.7 against 20.3 Gbit/s).
 In the simulator, the six scenarios of up to 1,200 Mbit/s changed by at most 0.0005, except `two_stations`, whose four seeds gave 0.947 to 0.951 before and 0.946 to 0.951 after.
+On real processes and a loaded AVX-512 machine, one run of `steady` gave 0.967. Its CPU time was 3.17 s/GB at the sender with the push, and 2.79 at the station with the forwarding; counted so, a third of HDTN's is missed.
+A file of 1 GB arrived intact from a satellite of 0.4.0 at a new station, and the reverse, with the new end's threads running.
 
 ## What stands in the way of 25 Gbit/s
 
