@@ -222,6 +222,15 @@ HttpResponse list_files_with_retries(const ApiCall& call, int attempt_count) {
   return make_file_listing(call, std::move(document), std::move(page.statuses));
 }
 
+bool can_write_catalog(const Catalog& catalog) {
+  try {
+    catalog.list_files({}, /*before_sequence=*/0, /*limit=*/0, Catalog::Freshness::kCurrent);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 void require_connection(const ApiCall& call) {
   if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
 }
@@ -341,10 +350,16 @@ HttpResponse prune_files(const ApiCall& call) {
   if (selects_vanished) {
     published_files.visit_vanished_files(query, delete_batch);
   } else {
-    visit_expired_files(published_files, query, rule, delete_batch,
-                        {.check_cancellation = [&] { require_connection(call); },
-                         .report_damage = report_damage,
-                         .thread_count = kRetentionThreadCount});
+    const RetentionOptions options{.check_cancellation = [&] { require_connection(call); },
+                                   .report_damage = report_damage,
+                                   .thread_count = kRetentionThreadCount};
+    const bool was_catalog_full = !can_write_catalog(call.node.get_catalog());
+    visit_expired_files(published_files, query, rule, delete_batch, options);
+    if (was_catalog_full && file_count > 0 && !is_dry_run) {  // It now has the space for its newest files.
+      damaged_files.clear();
+      damaged_count = 0;
+      visit_expired_files(published_files, query, rule, delete_batch, options);
+    }
   }
   deletion_error.throw_if_set();
   call.node.get_catalog().check_rebuild_count(rebuild_count);

@@ -116,6 +116,8 @@ def test_backup_keeps_pruned_files_whose_successor_has_vanished(cluster, tmp_pat
     for _ in range(2):
         copy_archive(cluster, backup, *options)
         assert list_names(backup) == ["a"]
+    copy_archive(cluster, tmp_path / "restored", "--from", backup)
+    assert read_files(tmp_path / "restored") == read_files(backup)
     cluster.publish_file("c")
     copy_archive(cluster, backup, *options)
     assert list_names(backup) == ["c"]

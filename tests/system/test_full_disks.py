@@ -118,13 +118,6 @@ def test_gateway_prunes_after_a_restart_on_a_full_disk(
         fill_disk(disk)
         cluster.start_nodes("archive-1")
         cluster.run_command("archive-1", "prune", "--keep", 1)
-        if not has_catalog_reserve and journal_reserve_bytes == 0:
-            first_files = cluster.list_files()
-            assert 1 not in first_files
-            cluster.run_command("archive-1", "prune", "--keep", 1)
-            assert cluster.list_files() == {3: "c"}
-            if first_files != {3: "c"}:
-                pytest.xfail("the catalog cannot store the newest file until the first `prune` has ended")
         assert cluster.list_files() == {3: "c"}
     finally:
         cluster.kill_nodes(*cluster.processes)

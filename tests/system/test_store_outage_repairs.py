@@ -27,24 +27,23 @@ def publish_and_unmount_store(cluster):
     cluster.publish_file("a")
     transfer = publish_without_telling_the_node(cluster, "b")
     wait_until(lambda: not cluster.get_status(transfer, "gs-01"))
+    cluster.run_command("gs-01", "inhibit", "--cancel")  # It returns after a commit of the journal.
     cluster.kill_nodes("gs-01", "archive-1")
     cluster.store.rename(cluster.directory / "unmounted")
     cluster.store.mkdir()
     return transfer
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="a satellite repairs at once if its station has no gateway yet"
-)
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)
-def test_published_push_is_not_sent_again_after_simultaneous_restarts_without_the_store(cluster):
-    publish_and_unmount_store(cluster)
-    cluster.start_nodes("gs-01", "archive-1", "sat-01")
-    end_time = time.monotonic() + 60
-    while time.monotonic() < end_time:
-        if count_repair_bytes(cluster) > 0:
-            pytest.fail("sat-01 has sent acknowledged bytes again")
-        time.sleep(0.2)
+@pytest.mark.parametrize("gateways", [(), ("archive-1",)])
+def test_published_push_is_not_sent_again_through_a_restarted_station_without_a_gateway(cluster, gateways):
+    transfer = publish_and_unmount_store(cluster)
+    cluster.start_nodes("gs-01", *gateways, "sat-01")
+    successor = cluster.submit_file("c")
+    wait_until(lambda: cluster.get_status(successor, "sat-01")["custody_bytes"] == 1)
+    time.sleep(3)  # The node audits a restarted station at once.
+    assert cluster.get_status(transfer, "sat-01")["custody_bytes"] == 1
+    assert count_repair_bytes(cluster) == 0
 
 
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)

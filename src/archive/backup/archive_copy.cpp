@@ -119,6 +119,7 @@ std::optional<CopyCursor> copy_contents(StoreCopier& copier, const CopyCursor& c
   }
   copy_files(copier, logs, files);
   const std::size_t file_error_count = copier.get_error_count();
+  files.copy_kept_predecessors();
   copy_transfer_state(copier, contents, files, next_cursor);
   copy_shards(copier);
   const std::uint64_t end_deletion_index = files.find_unsafe_deletion();

@@ -323,6 +323,16 @@ KeyList ArchiveFileCopy::list_unreplaced_vanished_keys() const {
   return keys;
 }
 
+void ArchiveFileCopy::copy_kept_predecessors() {
+  const KeyList vanished_keys = list_unreplaced_vanished_keys();
+  std::set<std::string> keys;
+  for (const std::string& key : std::views::keys(deletions_)) {
+    if (has_successor(vanished_keys, key) && logs_.files.contains(key)) keys.insert(key);
+  }
+  for (const std::string& key : copier_.get_source().find_absent_objects(keys)) keys.erase(key);
+  for (const std::string& key : keys) copier_.run_job(key, [&] { stage_logged_file(logs_.files.at(key)); });
+}
+
 // A deleted file that somebody has copied back to the source stays, until it is removed there again.
 std::set<std::string> ArchiveFileCopy::select_removable_keys(std::set<std::string> keys) const {
   std::erase_if(keys, [vanished_keys = list_unreplaced_vanished_keys()](const std::string& key) {

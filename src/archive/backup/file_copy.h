@@ -20,6 +20,8 @@ class ArchiveFileCopy {
   // Copies or verifies the files that are not deleted, unless an earlier call has tried them. Returns an
   // error for each file that should exist, and of which the destination has no intact copy.
   const CopyErrors& copy_new_files();
+  // Copies the deleted files that the source, as a backup, keeps in place of a vanished one.
+  void copy_kept_predecessors();
   // The index of the first deletion that would remove a file of the destination before all its successors are
   // copied.
   std::uint64_t find_unsafe_deletion() const;

@@ -42,7 +42,7 @@ void ReceiptKeeper::handle_update(const MessageOrigin& origin, const ReceiptUpda
   if (!context_.is_gateway(origin.node)) return;
   if (update.is_report_requested) send_report(origin.node);
   if (update.generation != 0 && std::exchange(generation_, update.generation) != update.generation)
-    generation_observers.notify_observers();
+    epoch_observers.notify_observers(update.generation - 1);
   if (update.generation != 0 && !update.is_recovering)
     recovery_observers.notify_observers(origin.node, update.generation - 1);
   if (book_.drop_superseded_receipts(update.verified_receipts)) store_timer_.arm_after(kStoreDelay);

@@ -15,8 +15,8 @@ class ReceiptKeeper {
   // Returns false if the receipt is of an earlier epoch: the store may then lack what the message states.
   bool accept_receipt(const MessageOrigin& gateway, const std::optional<Receipt>& receipt);
 
-  ObserverList<> generation_observers;  // Earlier publications may have been undone.
-
+  // The archive's epoch, once it is known and whenever it changes. It may have undone earlier publications.
+  ObserverList<std::uint64_t> epoch_observers;
   ObserverList<NodeId, std::uint64_t> recovery_observers;  // That gateway has recovered in that epoch.
 
  private:

@@ -21,7 +21,8 @@ enum class RecordTable {
   kPull,
   kBase,
   kPullBase,
-  kMaximum = kPullBase
+  kRelease,
+  kMaximum = kRelease
 };
 
 enum class WriteOutcome {

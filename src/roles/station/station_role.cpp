@@ -6,8 +6,6 @@
 namespace obt {
 namespace {
 
-constexpr std::size_t kMaximumReleasedIds = 50'000;
-constexpr Duration kReleasedIdLifetime = 12h;  // Later, the source learns the outcome from a gateway.
 constexpr Duration kStatusInterval = 1s;
 constexpr Duration kBacklogStatusInterval = 200ms;
 // With less backlog than this, the rate to the gateway shows the demand and not the backhaul.
@@ -26,13 +24,11 @@ StationRole::StationRole(const RoleServices& services)
       storage_monitor_(services.storage_monitor),
       reporter_(agent_.context, agent_.peers, agent_.router, services.passes,
                 [this] { return StationRole::list_summaries().front(); }) {
-  services.receipts.generation_observers.add_observer([this] {
-    released_ids_.clear();
-    release_order_.clear();
-  });
+  services.receipts.epoch_observers.add_observer(
+      std::bind_front(&ReleasedPushes::remove_other_epochs, &released_pushes_));
   agent_.router.add_handler<FileNotice>([this](const MessageOrigin& origin, const FileNotice& notice) {
     if (!agent_.context.is_gateway(origin.node)) return;
-    for (const TransferId& id : notice.missing_ids) released_ids_.erase(id);
+    for (const TransferId& id : notice.missing_ids) released_pushes_.remove_push(id);
   });
   services.passes.change_observers.add_observer([this](const PassRecord& pass) {
     if (pass.is_open) return_detector_.sample_link(pass.node);
@@ -165,13 +161,7 @@ void StationRole::handle_final_notice(const MessageOrigin& origin, const FinalNo
   CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
   if (entry == nullptr || !agent_.context.is_gateway(origin.node)) return;
   if (entry->direction == Direction::kPull) return deduplicator_.release_pull(*entry);
-  if (released_ids_.insert(notice.id).second) release_order_.emplace_back(agent_.get_time(), notice.id);
-  while (
-      release_order_.size() > kMaximumReleasedIds ||
-      (!release_order_.empty() && agent_.get_time() - release_order_.front().first > kReleasedIdLifetime)) {
-    released_ids_.erase(release_order_.front().second);
-    release_order_.pop_front();
-  }
+  released_pushes_.add_push(notice.id, notice.receipt.value_or(Receipt()).position.epoch);
   agent_.ledger.release_entry(*entry);
 }
 

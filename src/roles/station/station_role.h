@@ -9,6 +9,7 @@
 #include "roles/station/pull/shard_cache.h"
 #include "roles/station/push/drain_reporter.h"
 #include "roles/station/push/push_forwarder.h"
+#include "roles/station/push/released_pushes.h"
 #include "roles/station/push/return_detector.h"
 #include "roles/station/push/signal_merger.h"
 
@@ -28,7 +29,7 @@ class StationRole final : public NodeRole {
  private:
   bool admit_manifest(const Manifest& manifest) override;
   bool admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) override;
-  bool is_released(const TransferId& id) const override { return released_ids_.contains(id); }
+  bool is_released(const TransferId& id) const override { return released_pushes_.contains_push(id); }
   std::uint64_t get_credit_bytes(NodeId peer) const override;
   void complete_status(NodeId peer, PeerStatus& status) const override;
   void complete_signal(NodeId recipient, CustodySignal& signal) const override;
@@ -70,9 +71,7 @@ class StationRole final : public NodeRole {
                           agent_.signals, replies_,     demands_,      deduplicator_};
   BaseReferences base_references_{agent_.context, agent_.router, agent_.ledger};
   SignalMerger merger_{agent_.context, agent_.peers, agent_.router, agent_.signals, agent_.receiver};
-  // Recently released pushes, so that their source does not take the release for a loss.
-  std::set<TransferId> released_ids_;
-  std::deque<std::pair<MonotonicTime, TransferId>> release_order_;
+  ReleasedPushes released_pushes_{agent_.context};
   Timer status_timer_{agent_.context.loop, [this] { send_statuses(); }};
   StationReporter reporter_;
 };
