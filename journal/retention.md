@@ -30,3 +30,20 @@ They are a log, so backups, the reserve of a full store and receipts cover them 
 | Where are the cursors? | In memory: each node's log position, and each stream's newest file or next expiry | The deletion log and the catalog already store what is done. A restart costs one read of each owned log's end, and no request for a stream. Stored cursors would add a write to each round. |
 
 Rules do not cover shards. Their deletion asks every gateway for its pulls, and is no work of one owner.
+
+## Measurements
+
+`benchmarks/archive_maintenance.py`, three runs of each binary on a busy machine. The old runs alternated with new ones, two of which failed in the script and were repeated afterwards.
+
+| Step | Before, s | After, s | MB read, before and after |
+|---|---|---|---|
+| prune to 2 | 39.8, 40.3, 40.8 | 1.43, 1.55, 1.54 | 137, 0.5 |
+| prune to 1 | 35.9, 36.1, 35.9 | 1.35, 1.24, 1.32 | 136, 132.5 |
+| prune of nothing | 1.58, 1.59, 1.60 | 0.15, 0.19, 0.14 | 0.1, 0.0 |
+| first backup | 22.4, 22.0, 20.1 | 9.06, 9.55, 11.0 | 135, 133.6 |
+| backup without changes | 4.6, 4.4, 4.1 | 1.72, 1.68, 1.7 | 134, 0.1 |
+
+With files of 2 MB, the gain in time is that of concurrency and shared records: `--keep 1` still hashes, and is as fast as `--keep 2`. Omitting the hash shows only in the bytes. The two were not built separately.
+A backup without changes is 71 requests, most of them in sequence. A first backup is bound by four round trips for each batch of the longest log.
+
+**A mistake.** The rewrite first dropped the check that a kept file still exists after its hash. An existing unit test caught it.
