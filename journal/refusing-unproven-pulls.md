@@ -55,3 +55,7 @@ boot would cost uplink in proportion to the streams, with no loss at all.
 **Limit.** A stream in which no pull ever became visible is not in any check.
 
 **Test.** `RestartRefusesNoPullOnceTheNewDiskHasHadAContact`. Before the fix, the same history failed on real processes.
+
+## The node gave another reason
+
+A node that heard of the gateway's refusal through a final notice called the pull `lost_with_disk`, because the notice had no cause. Random seed 1000000088 found it. The notice's `is_order_unproven` now says so. The case needs a rare timing, and has no directed test.

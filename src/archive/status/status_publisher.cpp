@@ -210,7 +210,9 @@ void StatusPublisher::send_final_notice(NodeId recipient, const TransferId& id) 
   if (status->direction == Direction::kPush && !status->path.empty() && notice.receipt &&
       Path(notice.receipt->log).filename() != status->node_name)
     notice.node_name = status->node_name;
-  notice.is_order_unproven = status->is_order_unproven;
+  // For a refused pull, the flag is the cause of its refusal.
+  notice.is_order_unproven = status->is_order_unproven || (status->direction == Direction::kPull &&
+                                                           status->reason.code == ReasonCode::kOutOfOrder);
   if (!issue_receipt || notice.receipt) router_.send_message(recipient, notice, kPiggybackDelay);
 }
 

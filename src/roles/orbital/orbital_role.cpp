@@ -202,7 +202,7 @@ void OrbitalRole::apply_final_notice(const FinalNotice& notice) {
     }
   }
   if (entry->direction == Direction::kPull && !entry->is_closed())
-    return inbox_.adopt_outcome(*entry, notice.state);
+    return inbox_.adopt_outcome(*entry, notice);
   if (auto status = catalog_.find_status(notice.id); entry->direction == Direction::kPull && status &&
                                                      is_final(status->state) &&
                                                      overrides_outcome(notice.state, status->state)) {

@@ -192,15 +192,17 @@ void Inbox::replace_content(CustodyEntry& entry, const Content& content) {
   update_pull(entry);
 }
 
-void Inbox::adopt_outcome(CustodyEntry& entry, TransferState state) {
-  if (state == TransferState::kAbandoned) return abandon_pull(entry);
+void Inbox::adopt_outcome(CustodyEntry& entry, const FinalNotice& notice) {
+  if (notice.state == TransferState::kAbandoned) return abandon_pull(entry);
   // An empty payload is whole before the request has its content, which no node sends for a final pull.
   const bool is_complete =
       entry.manifest->content && (ledger_.has_whole_payload(entry) || copied_ids_.contains(entry.id));
   const bool may_be_published =
       !awaits_ticket(*entry.manifest) && (is_complete || !publisher_->has_read_logs());
   if (may_be_published) return;
-  refuse_pull(entry, explain_lost_outcome(state));
+  refuse_pull(entry, notice.is_order_unproven
+                         ? explain_unproven_position("the archive cannot prove its position")
+                         : explain_lost_outcome(notice.state));
   advance_stream(entry.manifest->stream);
 }
 

@@ -30,7 +30,7 @@ class Inbox final : private PublisherClient {
                          const std::string& token_name);
   void accept_offer(const PullOffer& offer);  // Of a pull that is not final here. Adopts an unknown one.
   // The log has an outcome of this open pull, which a disk that the node has lost reported.
-  void adopt_outcome(CustodyEntry& entry, TransferState state);
+  void adopt_outcome(CustodyEntry& entry, const FinalNotice& notice);
   // Returns whether the pull is published from an equal file in the inbox, and so needs no data.
   bool copy_if_held(const CustodyEntry& entry);
 
