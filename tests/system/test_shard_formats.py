@@ -118,3 +118,29 @@ def test_satellite_gets_an_unwrapped_payload_only_after_its_upgrade(mixed_cluste
     ]
     wait_until(lambda: cluster.get_status(transfer, "sat-01").get("state") == "visible")
     assert cluster.get_status(transfer, "sat-01")["payload_bytes"] == payload_bytes
+
+
+@requires_old_release
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a pending pull keeps its unwrapped payload"
+)
+def test_pending_pull_reaches_a_replacement_satellite_of_the_old_release(mixed_cluster):
+    cluster = mixed_cluster
+    cluster.start_nodes(*cluster.nodes)
+    cluster.upgrade_nodes(*cluster.nodes)
+    cluster.publish_file("first")
+    put_bytes = put_sample(cluster, "zlib.gz")
+    payload_bytes = wait_for_recompression(cluster, "zlib.gz", put_bytes)
+    assert pull_sample(cluster, "zlib.gz", "new") == payload_bytes
+
+    cluster.wipe_node("sat-01")
+    arguments = ["pull", "zlib.gz", "--stream", "old", "--to", "sat-01"]
+    [transfer] = cluster.run_json("archive-1", *arguments)["transfers"]
+    wait_until(lambda: cluster.get_status(transfer).get("payload_bytes") == payload_bytes)
+    cluster.upgraded_nodes.remove("sat-01")
+    cluster.start_nodes("sat-01")
+    wait_until(lambda: cluster.get_status(transfer, "sat-01").get("state") in ("visible", "failed"))
+    status = cluster.get_status(transfer, "sat-01")
+    if status["reason_code"] == "content_invalid":
+        pytest.fail(status["reason"])
+    assert Path(status["path"]).read_bytes() == (cluster.directory / "zlib.gz").read_bytes()
