@@ -55,5 +55,5 @@ The ranges at ffc5b28 also overlap the 0.4.0 column, except for `get`. The 4 kB 
 | Push of 2,000 small files, CPU s | 7.65 (5.80 to 8.71) | 9.16 (6.96 to 9.42) |
 | `get` 1 GB, s | 2.29 (2.25 to 2.47) | 2.40 (2.29 to 2.70) |
 
-In three runs of [`steady`](../docs/benchmarks.md#one-link-) each, both commits had an efficiency of 0.9674 to 0.9675. At ffc5b28, feedback took 0.42% of the uplink,
+In three runs of [`steady`](../docs/benchmarks.md#one-link) each, both commits had an efficiency of 0.9674 to 0.9675. At ffc5b28, feedback took 0.42% of the uplink,
 the sender 3.3 to 3.7 CPU s/GB and the station 3.7 to 4.2. These costs exceed the older figures below, as they do at 4751058.

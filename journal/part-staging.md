@@ -4,8 +4,8 @@
 
 Compression moved the bottleneck from the link to the gateway. Release 23e9e9e wrote each byte of full state 2.67 times, or 3.67 times in a
 directory, and uploaded it to S3 twice, from a window of 64 MiB. It hashed the file in order, so a late first range or a restart left all of the
-work for after the last byte. The floor is one write of the payload (0.67) and one of the file. [Benchmarks](../docs/benchmarks.md#gateway) has the
-figures from an idle machine. Those below are from a busy one, with checkpoints of 0.5 to 2 GB.
+work for after the last byte. The floor is one write of the payload (0.67) and one of the file. The [last section](#against-earlier-releases) has the
+figures from an idle machine. The others are from a busy one, with checkpoints of 0.5 to 2 GB.
 
 ## Where the file's hash states go
 
@@ -86,3 +86,16 @@ those that it has, or runs the job in the caller. The lanes keep their own pools
 
 24 spilling nodes took 588 MiB and 49 threads in one run, where 1.4 GB and 163 had been reported. But one file now uses all 16 jobs instead of a window of 64 MiB, so its peak rose
 from about 200 to 240 to 330 MiB. We accept that for a bound that no longer grows with the number of files.
+
+## Against earlier releases
+
+The command is `benchmarks/gateway_costs.py`. The first two rows are from a busy machine. The others ran side by side on an idle one. S3 is MinIO on tmpfs.
+
+| For each file byte | Options | Target | 0.2.0 | 23e9e9e | 0.3.0 |
+|---|---|---|---|---|---|
+| Disk writes: a file; a directory | `--gigabytes 1`, 8 steps; `--as-directory` | 1.7 | 1; 2 | 2.67; 3.67 | 1.69; 1.69 |
+| CPU s/GB (0.2.0: two runs) | The same | 1.5; 1.3 times 0.2.0 | 2.1 to 2.2; 2.4 | 3.6 to 4.0; 4.3 to 4.6 | 2.4 to 2.5; 2.5 to 2.7 |
+| S3 bytes up; down, third checkpoint | `--store s3 --gigabytes 2.7` | 1.05; 0.05 | 1; 0 | 2; 0.29 | 1.00; 0.00 |
+| One file into S3, MB/s | Also `--s3-latency-ms 100 --s3-request-rate 85 --steps backlog direct backlog` | 800 | 356 to 374 (one run timed out) | 134, one run | **749 to 825**; **384 to 431** if it is also a base |
+| 48 deltas of 0.1 GB at once, on tmpfs, Gbit/s | `--kind weights --nodes 48 --steps direct backlog` | 15 | 8.1 to 9.8, not deltas | Timed out | **4.6 to 6.2** |
+| 4 GB, 99% frozen: last byte to visible, s. Writing it takes 1.2 to 2.3. | `--kind frozen` | 1.5 times writing it | | 4.0 to 10.4 | **3.6 to 4.1** |
