@@ -16,6 +16,11 @@ MAXIMUM_OUTAGE_SECONDS = 4
 ROLES = ("archive", "orbital", "station")
 
 
+def get_snapshot_path(data_directory: Path) -> Path:
+    """Not a sibling of `data_directory`: a wiped node would take it for a rename, and refuse to start."""
+    return data_directory.parent / "snapshots" / data_directory.name
+
+
 class LocalHost:
     def __init__(self, options: argparse.Namespace, fleet: Fleet, name: str) -> None:
         self.options = options
@@ -53,14 +58,16 @@ class LocalHost:
         """A rollback restores the state at the last kill, or an empty disk if there was none."""
         for directory in self.data_directories:
             shutil.rmtree(directory, ignore_errors=True)
-            if is_rollback and directory.with_suffix(".snapshot").exists():
-                directory.with_suffix(".snapshot").rename(directory)
+            if is_rollback and get_snapshot_path(directory).exists():
+                get_snapshot_path(directory).rename(directory)
         self.start_script("record_disk_loss.py").wait()
 
     def take_snapshot(self) -> None:
         for directory in filter(Path.exists, self.data_directories):
-            shutil.rmtree(directory.with_suffix(".snapshot"), ignore_errors=True)
-            subprocess.run(["cp", "--archive", directory, directory.with_suffix(".snapshot")], check=True)
+            snapshot_path = get_snapshot_path(directory)
+            shutil.rmtree(snapshot_path, ignore_errors=True)
+            snapshot_path.parent.mkdir(exist_ok=True)
+            subprocess.run(["cp", "--archive", directory, snapshot_path], check=True)
 
     def inject_fault(self, fault: str, outage_seconds: float) -> None:
         print(f"time={time.time():.3f} host={self.name} {fault=} {outage_seconds=:.1f}", flush=True)

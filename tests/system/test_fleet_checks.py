@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 import time
+from unittest.mock import Mock
 
 import fleet_checks
 import pytest
@@ -14,6 +15,7 @@ from fleet_history import History
 from fleet_records import group_records, read_records
 from fleet_stores import DirectoryStore
 from lab_support import OBT, REPOSITORY
+from run_faults import LocalHost
 from s3_support import BUCKET
 
 FIRST_KEY = "sat/data/00000001/first"
@@ -209,6 +211,20 @@ def test_directory_listing_includes_malformed_keys(tmp_path):
     (tmp_path / "data/00000001").mkdir(parents=True)
     (tmp_path / "data/partial.tmp").touch()
     assert DirectoryStore(tmp_path, "sat/").list_keys() == {"sat/data/00000001/", "sat/data/partial.tmp"}
+
+
+def test_wipe_leaves_no_sibling_that_looks_like_a_renamed_data_directory(tmp_path):
+    data_directory = tmp_path / "gs-01"
+    data_directory.mkdir()
+    (data_directory / "journal").write_text("saved")
+    fleet = Mock(select_nodes=lambda host: ["gs-01"], get_data_directory=tmp_path.joinpath)
+    host = LocalHost(Mock(), fleet, "127.0.0.2")
+    host.start_script = Mock()
+    host.take_snapshot()
+    host.replace_disk(is_rollback=False)
+    assert list(tmp_path.glob("*/journal")) == []
+    host.replace_disk(is_rollback=True)
+    assert (data_directory / "journal").read_text() == "saved"
 
 
 def find_free_port_range(port_count=32):
