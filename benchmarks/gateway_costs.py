@@ -55,7 +55,7 @@ def parse_arguments() -> argparse.Namespace:
         default=["direct"] * 3,
         help="restart: the gateway is killed when 95%% has crossed; backlog: it is down until all has",
     )
-    parser.add_argument("--mbps", type=int, default=10_000, help="the downlink rate")
+    parser.add_argument("--mbps", type=int, default=10_000, help="the planned rate, which loopback exceeds")
     parser.add_argument("--cores", type=int, default=4, help="for the gateway alone")
     parser.add_argument("--gateway-storage", help="the gateway's storage_bytes; larger payloads spill")
     parser.add_argument("--orbital-storage", help="the orbital nodes' storage_bytes; a base needs half of it")

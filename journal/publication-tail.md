@@ -56,8 +56,29 @@ The profile has nothing left to remove: SHA-256 in 16 lanes 32%, decoding 29%, C
 The first two are both used. A gateway that keeps up with its link has bandwidth to spare, and uploads both. One that is behind (the payload is already whole
 or spilled, or the store is saturated) copies, and so does a file of at most 64 MiB.
 
-**2.5 times rclone is missed.** MinIO takes 3 CPU s/GB for each write, copied or uploaded: 4.1 s/GB with rclone's upload and its start, and 10.2 to 10.7 once the checkpoint had followed.
+**2.5 times rclone is missed:** the ratio rose from 1.26 and 1.35 to between 1.52 and 1.59 on an idle machine. MinIO takes 3 CPU s/GB for each write, copied or uploaded: 4.1 s/GB with rclone's upload and its start, and 10.2 to 10.7 once the checkpoint had followed.
 Its eight cores, which the station shares, so allow 1.3 GB/s for a base, and the target is about 1.7. Only one write for each byte would reach it.
+
+## The delay itself
+
+`gateway_costs.py --kind weights --mbps 1200`, three runs on an idle machine, gave these seconds from the last byte to visible:
+
+| A base; its delta | 0.5 GB | 4 GB |
+|---|---|---|
+| Directory | 0.5 to 0.6; 0.6 to 1.0 | 4.9 to 9.0; 6.6 to 8.1 |
+| MinIO | 0.5 to 0.6; 0.7 to 1.2 | 1.4 to 3.3; 7.2 to 9.1 |
+
+**That does not test the target.** The option only sets the plan, and without an emulator the link ran several times faster: whole files became visible at up to 6.5 Gbit/s. So the 4 GB figures are
+of a gateway that is behind its link, and include its backlog.
+
+With `obt lab link` holding the rate at 1,200 Mbit/s, one run each on a busy machine gave this. The last byte is when the satellite saw all of it in custody, at 1,119 to 1,186 Mbit/s on average.
+
+| A base; its delta | 0.5 GB | 3 GB |
+|---|---|---|
+| Directory | 0.05; 0.07 | 0.03; 0.85 |
+| MinIO | Under 0.01; the same | 0.08; 0.03 |
+
+40 GB was not run.
 
 ## Not solved
 

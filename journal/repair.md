@@ -89,4 +89,4 @@ The longer timeout for a partitioned station was later replaced: see [sick-machi
 Each satellite waited a quarter of a pass for 82 kB, which its other link could send in 65 ms. Gateways added at most 0.43 s, because stations hold their data.
 
 The quarter of a pass exists to save link time, so it now applies only where there is some to save. A repair of at most 1 s and 1% of the pass starts after 1.25 s of silence.
-That is above the 1 s that the checker requires of an outage. A station that restarts more slowly now costs up to that much link time.
+Those two stations then added 1.4 to 1.6 s. One that stops for 4.5 s in every 5 still adds 3.2 to 3.4 s, which was not traced. The timeout is above the 1 s that the checker requires of an outage. A station that restarts more slowly now costs up to that much link time.
