@@ -32,7 +32,8 @@ void validate_outcome(const TransferStatus& status) {
 
 OutcomeReconciler::OutcomeReconciler(NodeContext& context, MessageRouter& router, ArchiveMonitor& monitor,
                                      const LogRecovery& recovery, CatalogIndexer& indexer, Catalog& catalog,
-                                     std::shared_ptr<ObjectStore> store, Publisher& publisher)
+                                     std::shared_ptr<ObjectStore> store, Publisher& publisher,
+                                     std::function<bool(NodeId)> is_survey_blocked)
     : context_(context),
       router_(router),
       monitor_(monitor),
@@ -40,7 +41,8 @@ OutcomeReconciler::OutcomeReconciler(NodeContext& context, MessageRouter& router
       indexer_(indexer),
       catalog_(catalog),
       store_(std::move(store)),
-      publisher_(publisher) {
+      publisher_(publisher),
+      is_survey_blocked_(std::move(is_survey_blocked)) {
   for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital))
     nodes_[node].progress =
         read_node_record<Progress>(context_.store, format_progress_record(context_.get_name(node)));
@@ -81,6 +83,11 @@ void OutcomeReconciler::report_closed_logs() {
     }
     problem_timer_.arm_after(kProblemInterval);
     const std::vector<NodeId> gateways = publisher_.get_node(node).list_awaited_gateways();
+    // The node is not queried until the survey has linked its chain, and streams_await_node names that cause.
+    if (gateways.empty() && is_survey_blocked_(node)) {
+      context_.problems.clear_problem(kStreamsAwaitReport, name);
+      continue;
+    }
     context_.problems.report_problem(
         kStreamsAwaitReport,
         {name, node, fmt::format("the streams of {} are {}", name, reason->text),

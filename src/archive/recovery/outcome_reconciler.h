@@ -12,7 +12,8 @@ class OutcomeReconciler {
  public:
   OutcomeReconciler(NodeContext& context, MessageRouter& router, ArchiveMonitor& monitor,
                     const LogRecovery& recovery, CatalogIndexer& indexer, Catalog& catalog,
-                    std::shared_ptr<ObjectStore> store, Publisher& publisher);
+                    std::shared_ptr<ObjectStore> store, Publisher& publisher,
+                    std::function<bool(NodeId orbital_node)> is_survey_blocked);
 
   void handle_new_epoch();
   void handle_report(NodeId orbital_node);  // The node is in contact, and its running chain is linked.
@@ -70,6 +71,7 @@ class OutcomeReconciler {
   const std::shared_ptr<ObjectStore> store_;
   const PublishedFiles files_{catalog_, store_};
   Publisher& publisher_;
+  const std::function<bool(NodeId)> is_survey_blocked_;
   std::map<NodeId, NodeState> nodes_;
   Timer problem_timer_{context_.loop, [this] { report_closed_logs(); }};
 };

@@ -33,7 +33,8 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
               std::bind_front(&GatewayRole::handle_space_blockage, this)}),
       reconciler_(agent_.context, agent_.router, archive_monitor_, publication_.get_recovery(),
                   publication_.get_indexer(), catalog_, archive.get_object_store(),
-                  publication_.get_publisher()),
+                  publication_.get_publisher(),
+                  [this](NodeId node) { return survey_.find_wait_reason(node).has_value(); }),
       recovered_files_(agent_.context, archive.get_object_store()),
       retention_(agent_.context, agent_.peers, catalog_, archive.get_object_store(),
                  [this] {
