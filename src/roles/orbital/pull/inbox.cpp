@@ -370,6 +370,9 @@ bool Inbox::copy_if_held(const CustodyEntry& entry) {
 
 std::optional<Reason> Inbox::find_failure(const CustodyEntry& entry) const {
   if (const auto failure = failures_.find(entry.id); failure != failures_.end()) return failure->second;
+  // accept_reply() refuses such a pull, but a status update can run before it.
+  if (const Manifest* reply = replies_.find_reply(entry.id); reply != nullptr && reply->is_unknown_push)
+    return std::nullopt;
   return replies_.find_missing_object_reason(entry);
 }
 
