@@ -8,7 +8,6 @@ namespace {
 // The lowest rates that were measured on a loaded machine.
 constexpr double kBzip3BytesPerSecond = 4e6;
 constexpr double kUnwrappedTextBytesPerSecond = 3e6;
-constexpr double kDirectoryCopyBytesPerSecond = 1e9 / 6;
 constexpr double kS3CopyBytesPerSecond = 1e9;
 
 constexpr std::uint64_t kUnwrappedTextFactor = 3;  // The size of a shard's text over that of its file.
@@ -19,11 +18,9 @@ Duration estimate_processing_time(const ArchiveConfig& archive, const Manifest& 
   if (!manifest.content || manifest.content->compression != Compression::kBlocks) return 0s;
   const Content& content = *manifest.content;
   if (manifest.direction == Direction::kPush) {
-    if (!content.can_be_base) return 0s;
-    // The visible file is a copy of the base.
-    return from_seconds(content.size_bytes / (archive.store.starts_with("s3://")
-                                                  ? kS3CopyBytesPerSecond
-                                                  : kDirectoryCopyBytesPerSecond));
+    // A gateway that is behind its links copies the visible file from the base, but only on S3.
+    const bool may_be_copied = content.can_be_base && archive.store.starts_with("s3://");
+    return may_be_copied ? from_seconds(content.size_bytes / kS3CopyBytesPerSecond) : 0s;
   }
   if (content.payload_version >= kUnwrappingPayloadVersion)
     return from_seconds(

@@ -5,11 +5,11 @@
 namespace obt {
 namespace {
 
-TEST(ProcessingTimeTest, CheckpointIsCopiedFromItsBase) {
+TEST(ProcessingTimeTest, CheckpointIsCopiedFromItsBaseOnlyOnS3) {
   Manifest push{.content = Content{.size_bytes = 2'000'000'000, .compression = Compression::kBlocks}};
-  EXPECT_EQ(estimate_processing_time({.store = "/archive"}, push), 0s);
+  EXPECT_EQ(estimate_processing_time({.store = "s3://archive"}, push), 0s);
   push.content->can_be_base = true;
-  EXPECT_NEAR(to_seconds(estimate_processing_time({.store = "/archive"}, push)), 12, 0.01);
+  EXPECT_EQ(estimate_processing_time({.store = "/archive"}, push), 0s);
   EXPECT_NEAR(to_seconds(estimate_processing_time({.store = "s3://archive"}, push)), 2, 0.01);
 }
 
