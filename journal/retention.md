@@ -47,3 +47,9 @@ With files of 2 MB, the gain in time is that of concurrency and shared records: 
 A backup without changes is 71 requests, most of them in sequence. A first backup is bound by four round trips for each batch of the longest log.
 
 **A mistake.** The rewrite first dropped the check that a kept file still exists after its hash. An existing unit test caught it.
+
+## `rm` of a kept file
+
+A later tester delayed the deletion record of `--keep 1` in a proxy, and deleted the newest file meanwhile. `ls` then listed two files, and the delayed deletion took both: its retry followed the record of `rm` without
+looking at it. A catalog that lacked another gateway's deletion had the same effect in principle. Now each attempt to append first confirms that the catalog, which has just applied the log, still lists the kept files.
+Otherwise the streams of that batch are examined again. That costs no request to the store.

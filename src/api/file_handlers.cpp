@@ -324,13 +324,15 @@ HttpResponse prune_files(const ApiCall& call) {
   std::uint64_t size_bytes = 0;
   DeferredError deletion_error;
   // NOLINTNEXTLINE(performance-unnecessary-value-param): it changes and moves the files.
-  const auto delete_batch = [&](std::vector<TransferStatus> files) {
+  const auto delete_batch = [&](
+                                std::vector<TransferStatus> files,
+                                const BlockingJob& confirm_kept_files = [] {}) {
     require_connection(call);
     call.node.get_catalog().check_rebuild_count(rebuild_count);
     if (!is_dry_run) {
       deletion_error.run_step([&] {
         published_files.delete_unpulled_files(
-            files, selects_vanished ? DeletionKind::kVanished : DeletionKind::kRemoval);
+            files, selects_vanished ? DeletionKind::kVanished : DeletionKind::kRemoval, confirm_kept_files);
         record_inbox_deletions(call, files);
       });
     }

@@ -205,3 +205,28 @@ def test_prune_reads_a_kept_file_only_if_it_is_the_last_one(cluster):
         for kept_count, expected_reads in [(2, []), (1, ["s3"]), (1, ["s3"])]:
             cluster.run_command("archive-1", "prune", "--keep", kept_count)
             assert (len(list_names(cluster.store)), whole_reads) == (kept_count, expected_reads)
+
+
+@on_s3
+@pytest.mark.parametrize("command", [("retention", "set"), ("prune",)], ids=["retention", "prune"])
+def test_file_stays_if_rm_deletes_its_successor_first(cluster, command):
+    publish_files(cluster, "s", 3)
+    is_deleting, is_removed = threading.Event(), threading.Event()
+
+    def delay_first_deletion(request, body):
+        if request.command == "PUT" and "/deletions/" in request.path and b"/s0" in body:
+            is_deleting.set()
+            is_removed.wait(60)
+
+    with FaultyProxy(cluster.minio.port, [None]) as proxy:
+        refuse_writes(cluster, proxy, lambda _: False)
+        proxy.intercept_request = delay_first_deletion
+        process = cluster.start_command("archive-1", *command, "--keep", 1)
+        assert is_deleting.wait(60)
+        cluster.run_command("archive-1", "rm", "sat-01/s/3")
+        assert cluster.list_files() == {1: "s0", 2: "s1"}
+        is_removed.set()
+        process.communicate()
+        assert process.returncode == 0
+        wait_until(lambda: 1 not in cluster.list_files())
+        assert cluster.list_files() == {2: "s1"}

@@ -14,6 +14,8 @@ constexpr int kMaximumLargeHashCount = 4;  // Each can have 64 MiB of an S3 obje
 // An unchanged file has half the evidence that a deletion needs, and one that has just been hashed all of it.
 constexpr int kRequiredEvidence = 2;
 
+struct KeptFileDeleted : std::exception {};
+
 // The publishing node's clock may have been behind.
 WallTime get_publication_time(const TransferStatus& file) {
   return std::max(file.final_time.value_or(WallTime()), get_creation_time(file.id));
@@ -34,16 +36,23 @@ void visit_surplus_files(const PublishedFiles& files, const RetentionTask& task,
       });
 }
 
-// It accepts an outdated catalog, which keeps more files, never fewer.
+// It accepts an outdated catalog. Unknown publications only keep more files, and confirm_kept_files() finds
+// the unknown deletions.
 class RetentionScan {
  public:
-  RetentionScan(const PublishedFiles& files, const PublishedFiles::BatchVisitor& visitor,
+  RetentionScan(const PublishedFiles& files, const ExpiredFileVisitor& visitor,
                 const RetentionOptions& options)
       : files_(files), visitor_(visitor), options_(options) {}
 
   void run_tasks(std::span<const RetentionTask> tasks) {
-    run_parallel_jobs(
-        tasks.size(), [&](std::size_t index) { run_task(tasks[index]); }, options_.thread_count);
+    for (const RetentionTask& task : tasks) pending_tasks_.insert(&task);
+    while (!pending_tasks_.empty()) {
+      const std::vector current_tasks(pending_tasks_.begin(), pending_tasks_.end());
+      pending_tasks_.clear();
+      run_parallel_jobs(
+          current_tasks.size(), [&](std::size_t index) { run_task(*current_tasks[index]); },
+          options_.thread_count);
+    }
     if (error_) throw Error(*error_);
   }
 
@@ -51,22 +60,30 @@ class RetentionScan {
   struct KeptFiles {
     std::uint64_t required_count = 0;
     std::set<std::string> keys;  // Two pushes at one path count as one file.
+    std::set<TransferId> push_ids;
     int evidence = 0;
 
     bool is_complete() const { return keys.size() >= required_count; }
   };
 
-  void run_task(RetentionTask task) {
+  struct ExpiredGroup {
+    const RetentionTask* task = nullptr;
+    std::set<TransferId> kept_ids;
+    std::vector<TransferStatus> files;
+  };
+
+  void run_task(const RetentionTask& task) {
     if (has_failed_) return;
     try {
+      std::uint64_t kept_count = task.rule.kept_count;
       bool has_expired_file = false;
       visit_surplus_files(files_, task, [&](const TransferStatus& file, std::uint64_t newer_count) {
         has_expired_file = is_deletable(file, task.rule);
         // If a second file stays anyway, neither has to be hashed.
-        if (has_expired_file && task.rule.kept_count == 1 && newer_count > 1) task.rule.kept_count = 2;
+        if (has_expired_file && kept_count == 1 && newer_count > 1) kept_count = 2;
         return !has_expired_file;
       });
-      if (has_expired_file) select_expired_files(task);
+      if (has_expired_file) select_expired_files(task, kept_count);
     } catch (const Error& error) {
       // A store can fail each request for one damaged object like an outage.
       record_error(error, /*is_fatal=*/error.get_code() != ErrorCode::kUnavailable);
@@ -88,8 +105,8 @@ class RetentionScan {
             (is_old(file) && std::ranges::all_of(files_.list_other_pushes_at_path(file), is_old)));
   }
 
-  void select_expired_files(const RetentionTask& task) {
-    KeptFiles kept_files{task.rule.kept_count};
+  void select_expired_files(const RetentionTask& task, std::uint64_t kept_count) {
+    KeptFiles kept_files{kept_count};
     std::set<std::string> expired_keys;
     std::vector<TransferStatus> expired_files;
     files_.visit_indexed_files(task.stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> batch) {
@@ -111,10 +128,10 @@ class RetentionScan {
         expired_files.push_back(std::move(file));
       }
       if (expired_files.size() >= kMaximumExpiredBatchSize / 2)
-        submit_existing_files(std::exchange(expired_files, {}));
+        submit_existing_files({&task, kept_files.push_ids, std::exchange(expired_files, {})});
       return true;
     });
-    submit_existing_files(std::move(expired_files));
+    submit_existing_files({&task, kept_files.push_ids, std::move(expired_files)});
   }
 
   // A damaged file must not displace an intact one.
@@ -130,8 +147,10 @@ class RetentionScan {
       const std::string key = format_file_key(state.push);
       // A file of unproven order may be older than those with lower sequence numbers.
       if (!state.push.is_order_unproven && !kept_files.keys.contains(key) &&
-          check_kept_file(state, kept_files))
+          check_kept_file(state, kept_files)) {
         kept_files.keys.insert(key);
+        kept_files.push_ids.insert(state.push.id);
+      }
     }
   }
 
@@ -152,7 +171,9 @@ class RetentionScan {
     if (should_hash) files_.mark_absent_files({&file, 1});  // It may have been deleted during the read.
     if (file.is_deleted) return false;
     if (!reason.empty()) {
-      run_callback([&] { options_.report_damage(file, reason); });
+      run_callback([&] {
+        if (damaged_ids_.insert(file.id).second) options_.report_damage(file, reason);
+      });
       return false;
     }
     kept_files.evidence += should_hash ? kRequiredEvidence : 1;
@@ -170,24 +191,48 @@ class RetentionScan {
   }
 
   // The files of the streams that finish during one call of the visitor form the next batch.
-  void submit_existing_files(std::vector<TransferStatus> files) {
-    files_.mark_absent_files(files);
-    std::erase_if(files, std::mem_fn(&TransferStatus::is_deleted));
-    if (files.empty()) return;
+  void submit_existing_files(ExpiredGroup group) {
+    files_.mark_absent_files(group.files);
+    std::erase_if(group.files, std::mem_fn(&TransferStatus::is_deleted));
+    if (group.files.empty()) return;
     std::unique_lock lock(batch_mutex_);
-    pending_groups_.push_back(std::move(files));
+    pending_groups_.push_back(std::move(group));
     if (std::exchange(is_visiting_, true)) return;
     while (!pending_groups_.empty()) {
       std::vector<TransferStatus> batch;
-      for (; !pending_groups_.empty() &&
-             (batch.empty() || batch.size() + pending_groups_.front().size() <= kMaximumExpiredBatchSize);
+      std::vector<ExpiredGroup> groups;
+      for (;
+           !pending_groups_.empty() &&
+           (batch.empty() || batch.size() + pending_groups_.front().files.size() <= kMaximumExpiredBatchSize);
            pending_groups_.pop_front())
-        std::ranges::move(pending_groups_.front(), std::back_inserter(batch));
+        std::ranges::move(groups.emplace_back(std::move(pending_groups_.front())).files,
+                          std::back_inserter(batch));
       lock.unlock();
-      run_callback([&] { visitor_(std::move(batch)); });
+      run_callback([&] { visit_batch(std::move(batch), groups); });
       lock.lock();
     }
     is_visiting_ = false;
+  }
+
+  void visit_batch(std::vector<TransferStatus> batch, std::span<const ExpiredGroup> groups) {
+    try {
+      visitor_(std::move(batch), [&] {
+        for (const ExpiredGroup& group : groups) confirm_kept_files(group);
+      });
+    } catch (const KeptFileDeleted&) {
+      for (const ExpiredGroup& group : groups) pending_tasks_.insert(group.task);
+    }
+  }
+
+  void confirm_kept_files(const ExpiredGroup& group) const {
+    std::set<TransferId> unconfirmed_ids = group.kept_ids;
+    if (unconfirmed_ids.empty()) return;
+    files_.visit_indexed_files(group.task->stream, Catalog::Freshness::kAny,
+                               [&](const std::vector<TransferStatus>& batch) {
+                                 for (const TransferStatus& file : batch) unconfirmed_ids.erase(file.id);
+                                 return !unconfirmed_ids.empty();
+                               });
+    if (!unconfirmed_ids.empty()) throw KeptFileDeleted();
   }
 
   // A hash does not wait for another callback.
@@ -212,14 +257,16 @@ class RetentionScan {
   }
 
   const PublishedFiles& files_;
-  const PublishedFiles::BatchVisitor& visitor_;
+  const ExpiredFileVisitor& visitor_;
   const RetentionOptions& options_;
   const PulledFiles pulled_files_ = files_.list_pulled_files();
   std::counting_semaphore<> large_hash_slots_{kMaximumLargeHashCount};
   std::atomic<bool> has_failed_ = false;
-  std::mutex callback_mutex_;
-  std::mutex batch_mutex_;  // Guards the remaining members.
-  std::deque<std::vector<TransferStatus>> pending_groups_;
+  std::mutex callback_mutex_;  // Guards the next two members while tasks run.
+  std::set<const RetentionTask*> pending_tasks_;
+  std::set<TransferId> damaged_ids_;  // Those that are reported.
+  std::mutex batch_mutex_;            // Guards the remaining members.
+  std::deque<ExpiredGroup> pending_groups_;
   bool is_visiting_ = false;
   std::optional<Error> error_;
 };
@@ -227,12 +274,12 @@ class RetentionScan {
 }  // namespace
 
 void visit_expired_files(const PublishedFiles& files, std::span<const RetentionTask> tasks,
-                         const PublishedFiles::BatchVisitor& visitor, const RetentionOptions& options) {
+                         const ExpiredFileVisitor& visitor, const RetentionOptions& options) {
   if (!tasks.empty()) RetentionScan(files, visitor, options).run_tasks(tasks);
 }
 
 void visit_expired_files(const PublishedFiles& files, const CatalogQuery& query, const RetentionRule& rule,
-                         const PublishedFiles::BatchVisitor& visitor, const RetentionOptions& options) {
+                         const ExpiredFileVisitor& visitor, const RetentionOptions& options) {
   std::vector<RetentionTask> tasks;
   for (CatalogStream& stream : files.list_streams(query)) tasks.push_back({std::move(stream), rule});
   visit_expired_files(files, tasks, visitor, options);

@@ -16,6 +16,11 @@ struct RetentionTask {
   RetentionRule rule;
 };
 
+// It passes confirm_kept_files to PublishedFiles::delete_files(), and does not catch its exception, which is
+// no Error. So if another deletion takes a kept file first, the streams of that batch are examined again.
+using ExpiredFileVisitor =
+    std::function<void(std::vector<TransferStatus> files, const BlockingJob& confirm_kept_files)>;
+
 // No two calls of these functions, or of the visitor, overlap.
 struct RetentionOptions {
   std::function<void()> check_cancellation = [] {};  // See PublishedFiles::verify_file().
@@ -31,10 +36,10 @@ inline constexpr int kRetentionThreadCount = 32;  // A stream's time is mostly t
 // and a stream for which it proposes none costs no request to the store. A batch may have files of several
 // streams.
 void visit_expired_files(const PublishedFiles& files, std::span<const RetentionTask> tasks,
-                         const PublishedFiles::BatchVisitor& visitor, const RetentionOptions& options = {});
+                         const ExpiredFileVisitor& visitor, const RetentionOptions& options = {});
 // The same for each stream that `query` selects.
 void visit_expired_files(const PublishedFiles& files, const CatalogQuery& query, const RetentionRule& rule,
-                         const PublishedFiles::BatchVisitor& visitor, const RetentionOptions& options = {});
+                         const ExpiredFileVisitor& visitor, const RetentionOptions& options = {});
 // The publication time of the oldest file that only rule.published_before keeps.
 std::optional<WallTime> find_next_expiring_time(const PublishedFiles& files, const RetentionTask& task);
 

@@ -127,8 +127,11 @@ void RetentionEnforcer::run_tasks(std::span<const RetentionTask> tasks, NodeCurs
     if (policies_.get_position() != applied_position_)
       throw Error(ErrorCode::kUnavailable, "they have changed");
   };
-  const auto delete_batch = [&](std::vector<TransferStatus> files) {
-    files_.delete_unpulled_files(files, DeletionKind::kRemoval, confirm_policies);
+  const auto delete_batch = [&](std::vector<TransferStatus> files, const BlockingJob& confirm_kept_files) {
+    files_.delete_unpulled_files(files, DeletionKind::kRemoval, [&] {
+      confirm_policies();
+      confirm_kept_files();
+    });
   };
   const auto report_damage = [&](const TransferStatus& file, const std::string& reason) {
     StreamCursor& cursor = cursors.at(file.node_name).streams.at(file.stream);

@@ -132,7 +132,9 @@ TEST_P(FileStateTest, PruneRemovesNoFileWithoutAnIntactSuccessor) {
   const std::string newer_content = read_object(newer);
   try_operation([&] {
     visit_expired_files(files, {.direction = Direction::kPush}, {.kept_count = 1},
-                        [&](const auto& expired_files) { files.delete_files(expired_files); });
+                        [&](const auto& expired_files, const auto& confirm_kept_files) {
+                          files.delete_files(expired_files, DeletionKind::kRemoval, confirm_kept_files);
+                        });
   });
   EXPECT_EQ(read_object(older), GetParam() == StoreFault::kNone ? "" : "step 1");
   EXPECT_EQ(read_object(newer), newer_content);

@@ -62,7 +62,7 @@ TEST_F(RestatementTest, SharedFileCountsOnceForRetention) {
   process.scheduler.run_for(2s);
   std::size_t expired_count = 0;
   visit_expired_files(files, {.direction = Direction::kPush}, {.kept_count = 2},
-                      [&](const auto& expired_files) { expired_count += expired_files.size(); });
+                      [&](const auto& expired_files, const auto&) { expired_count += expired_files.size(); });
   EXPECT_EQ(expired_count, 0u);
 }
 
@@ -86,7 +86,9 @@ struct SharedPathTest : RestatementTest {
 
   void prune_files(const RetentionRule& rule) const {
     visit_expired_files(files, {.direction = Direction::kPush}, rule,
-                        [&](const auto& expired_files) { files.delete_files(expired_files); });
+                        [&](const auto& expired_files, const auto& confirm_kept_files) {
+                          files.delete_files(expired_files, DeletionKind::kRemoval, confirm_kept_files);
+                        });
   }
 
   bool has_stored_file() const { return store->find_absent_objects({format_file_key(stored)}).empty(); }
@@ -119,7 +121,7 @@ TEST_F(RetentionTest, HashesOneFileAndOnlyIfAnotherExpires) {
   add_statuses({stored, create_file(3, 2), create_file(4, 3)});
   const auto count_hashed_blocks = [&](const RetentionRule& rule) {
     int block_count = 0;
-    visit_expired_files(files, {.direction = Direction::kPush}, rule, [](const auto&) {},
+    visit_expired_files(files, {.direction = Direction::kPush}, rule, [](const auto&...) {},
                         {.check_cancellation = [&] { ++block_count; }});
     return block_count;
   };
@@ -133,7 +135,7 @@ TEST_F(RetentionTest, FileThatIsDeletedDuringItsHashDoesNotCountAsKept) {
   const TransferStatus newest = create_file(3, 2);
   add_statuses({stored, newest});
   visit_expired_files(files, {.direction = Direction::kPush}, {.kept_count = 1},
-                      [](const auto&) { ADD_FAILURE() << "the stream's last file has expired"; },
+                      [](const auto&...) { ADD_FAILURE() << "the stream's last file has expired"; },
                       {.check_cancellation = [&] {
                         files.delete_files({&newest, 1});
                       }});
@@ -144,9 +146,10 @@ TEST_F(RetentionTest, NothingExpiresAfterACancelledRead) {
   add_statuses({stored, create_file(3, 2)});
   const RetentionOptions options{
       .check_cancellation = [] { throw Error(ErrorCode::kUnavailable, "the client disconnected"); }};
-  EXPECT_THROW(visit_expired_files(
-                   files, {.direction = Direction::kPush}, {}, [](const auto&) { ADD_FAILURE(); }, options),
-               Error);
+  EXPECT_THROW(
+      visit_expired_files(
+          files, {.direction = Direction::kPush}, {}, [](const auto&...) { ADD_FAILURE(); }, options),
+      Error);
 }
 
 struct UnprovenOrderTest : SharedPathTest {

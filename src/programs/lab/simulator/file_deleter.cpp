@@ -37,7 +37,9 @@ void FileDeleter::delete_files(SimulatedNode& node, const FileDeletion& deletion
                                  ? std::shared_ptr<ObjectStore>(node.find_archive()->get_object_store())
                                  : create_directory_store({config.data_directory, config.name},
                                                           node.get_file_system(), context_.random));
-  const auto delete_batch = [&](const std::vector<TransferStatus>& statuses) {
+  const auto delete_batch = [&](
+                                const std::vector<TransferStatus>& statuses,
+                                const BlockingJob& confirm_kept_files = [] {}) {
     const Duration start = context_.get_time();
     for (const TransferStatus& status : statuses) {
       spdlog::info("client deletes {}", status.path);
@@ -45,7 +47,7 @@ void FileDeleter::delete_files(SimulatedNode& node, const FileDeletion& deletion
       context_.record_fault(FaultType::kFileLoss, node.find_archive() ? kObjectStore : config.id, 0s)
           .row_index = parse_transfer_name(status.name).value();
     }
-    if (!statuses.empty()) files.delete_files(statuses);
+    if (!statuses.empty()) files.delete_files(statuses, DeletionKind::kRemoval, confirm_kept_files);
     for (const TransferStatus& status : statuses)
       deleted_files_.push_back({{start, context_.get_time()}, config.id, status});
   };
