@@ -185,3 +185,16 @@ def test_rm_during_a_republication_leaves_no_object(cluster):
         assert is_exposed.wait(60)
         wait_until(lambda: not (cluster.store / KEY).exists())
         assert cluster.list_files() == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fingerprint has only sizes and times")
+@on_directory_store
+def test_satellite_keeps_a_file_that_is_replaced_with_equal_size_and_modification_time(cluster):
+    transfer = publish_without_telling_the_node(cluster, "bbbb")
+    status, replacement = (cluster.store / KEY).stat(), cluster.directory / "replacement"
+    replacement.write_text("bbcb")
+    os.utime(replacement, ns=(status.st_atime_ns, status.st_mtime_ns))
+    replacement.replace(cluster.store / KEY)
+    cluster.start_nodes("sat-01")
+    wait_until(lambda: is_released(cluster, transfer) or "release_blocked" in cluster.list_problem_kinds())
+    assert not is_released(cluster, transfer)

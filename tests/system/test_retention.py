@@ -230,3 +230,24 @@ def test_file_stays_if_rm_deletes_its_successor_first(cluster, command):
         assert process.returncode == 0
         wait_until(lambda: 1 not in cluster.list_files())
         assert cluster.list_files() == {2: "s1"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check of a kept file follows links")
+@on_directory_store
+def test_prune_keeps_the_target_of_a_kept_symbolic_link(cluster):
+    for _ in range(2):
+        cluster.publish_file("a")
+    older_path, newer_path = sorted(cluster.store.glob("objects/sat-01/s/*/a"))
+    newer_path.unlink()
+    newer_path.symlink_to(older_path)  # As a deduplication tool does.
+    cluster.run_command("archive-1", "prune", "--keep", 1)
+    assert newer_path.exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two unchanged files end all hashing")
+@on_directory_store
+def test_overwritten_file_does_not_count_behind_two_unchanged_ones(cluster):
+    publish_files(cluster, "s", 4)
+    (cluster.store / "objects/sat-01/s/00000002/s1").write_text("other content")
+    cluster.run_command("archive-1", "prune", "--keep", 3)
+    assert "s0" in list_names(cluster.store)
