@@ -62,3 +62,32 @@ Rates are in Gbit/s. The store took about 8 of the 9.7 that the plan offers, so 
 
 - I expected 1,200 Mbit/s to fit through the tunnels, because it did for one satellite. With 120 machines, 9 of 12 passes lost 20 to 70% of their capacity. Hence 600.
 - Two fleet runs were void by my own errors: the simultaneous formats, and pushes that started before their nodes listened.
+
+## After the first speed work (f935928f)
+
+The same fleet, on other machines, stopped at the same time. It has [the overload changes](store-overload.md), [the chunk pipeline](chunk-pipeline.md) and [the shorter tail](publication-tail.md). One run, so the machines may explain part of each difference.
+
+| | Before | After |
+|---|---|---|
+| The job, against a limit of 605 s | Unfinished; 6 of 48 visible at 595 s | **Unfinished at 631 s; 14 visible** |
+| Accepted: half; 90%; last | 58; 112; 161 s | 37; 59; 101 s |
+| Files whose last byte reached the ground | 12 | 23; all but one within 15 s of their limit |
+| Last byte to visible, for the visible ones: typical; slowest | | 36; 132 s. Five whole files waited for 160 to 430 s, and were not visible at the end. |
+| A push's time: encoding; waiting for a pass; sending; waiting for the publication | 68; 331; 129; 92 s | 42; 332; 128; 53 s |
+| Satellites: cores busy; disk busy; CPU s/GB of `serve` and `push` | 11%; 5%; 12.0 | 9%; 3%; 10.0 |
+| Stations | 24%; 18%; 4.1 | 17%; 10%; 2.4 |
+| Gateways | Lost | 13%; 12%; 4.5 |
+| Stores | 40%; 15%; 31 | 32%; 9%; 22. The hosts withheld another 11%. |
+| Stations receive, over what satellites send, at worst | 1.9 | 1.0 |
+| A gateway's connections to the store | 250 to 400 | 13 to 122 |
+| GB that the store wrote; that became visible | 540; 72 | 577; 168 |
+
+The stations no longer copy to each other, but the job is still far from its limit. No machine of ours is busy: they wait. What stands in the way:
+
+1. **Half of the files missed their two passes**, and a third came only after the run. The tunnels' loss caused some of that, which the limit does not count. The rest were paused for storage: a gateway here holds three
+   payloads, and a file that waits for a later pass keeps its space. The run does not separate the two.
+2. **Whole files wait for the store's locks.** Distributed MinIO answered parts of 14 files with "A timeout occurred while trying to lock a resource". We have not found out whether parallel parts of one key, or two gateways
+   that stage one key, hold that lock. Small tests on one MinIO process do not show it.
+3. **Ownership moves in mid-file.** Most of the late files have data on two gateways. One cause is `gateway_slow`, which compares links and took a congested tunnel for a sick gateway. The new owner receives and stages the file again.
+
+The next run should answer 2 on a small cluster: one gateway and a distributed MinIO, with one part at a time against many.
