@@ -72,7 +72,7 @@ The same fleet, on other machines, stopped at the same time. It has [the overloa
 | The job, against a limit of 605 s | Unfinished; 6 of 48 visible at 595 s | **Unfinished at 631 s; 14 visible** |
 | Accepted: half; 90%; last | 58; 112; 161 s | 37; 59; 101 s |
 | Files whose last byte reached the ground | 12 | 23; all but one within 15 s of their limit |
-| Last byte to visible, for the visible ones: typical; slowest | | 36; 132 s. Five whole files waited for 160 to 430 s, and were not visible at the end. |
+| Last byte to visible, for the visible ones: typical; slowest | | 37; 132 s. Five whole files waited for 160 to 430 s, and were not visible at the end. |
 | A push's time: encoding; waiting for a pass; sending; waiting for the publication | 68; 331; 129; 92 s | 42; 332; 128; 53 s |
 | Satellites: cores busy; disk busy; CPU s/GB of `serve` and `push` | 11%; 5%; 12.0 | 9%; 3%; 10.0 |
 | Stations | 24%; 18%; 4.1 | 17%; 10%; 2.4 |

@@ -63,18 +63,6 @@ class MockProvider:
             if contact["contactStatus"] == status
         }
 
-    def list_exhausted_nodes(self, day_start):
-        """The nodes that have had most of a day's eight offers rejected, and have none left to book."""
-        rejected_nodes = [
-            node for node, _, start in self.list_contacts("FAILED_TO_SCHEDULE") if start >= day_start
-        ]
-        bookable_nodes = {
-            node
-            for node, station, start in self.list_contacts("AVAILABLE") | self.list_contacts("SCHEDULED")
-            if start >= day_start and (station == "gs-01" or start >= self.start + 36 * HOUR)
-        }
-        return {node for node in rejected_nodes if rejected_nodes.count(node) > 4} - bookable_nodes
-
 
 def test_three_days_of_offers_rejections_and_an_outage(start_cluster, tmp_path, monkeypatch):
     cluster = start_cluster(
@@ -123,10 +111,8 @@ def test_three_days_of_offers_rejections_and_an_outage(start_cluster, tmp_path, 
         contacts = {(row["node"], row["station"], parse_time(row["start"])) for row in rows}
         assert contacts == provider.list_contacts("SCHEDULED")
         assert all(float(row["downlink_mbps"]) == DOWNLINKS[row["station"]] for row in rows)
-        day_start = provider.start + 24 * day * HOUR
-        served_nodes = {node for node, _, start in contacts if start >= day_start}
-        offered_nodes = set(NODES[:-1] if day == 2 else NODES)
-        assert served_nodes == offered_nodes - provider.list_exhausted_nodes(day_start)
+        served_nodes = {node for node, _, start in contacts if start >= provider.start + 24 * day * HOUR}
+        assert served_nodes == set(NODES[:-1] if day == 2 else NODES)
     assert "sat-06 has no contact from" in result.stderr
     assert len(provider.list_contacts("FAILED_TO_SCHEDULE")) > 5
     assert provider.list_contacts("CANCELLED")

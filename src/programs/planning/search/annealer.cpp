@@ -65,39 +65,52 @@ void Annealer::fill_free_time() {
 }
 
 // The mean wait of an overloaded fleet is lowest if some nodes get no contacts at all. Such a node could
-// not even learn a plan, so this shortens long gaps at any cost in wait.
+// not even learn a plan, so this shortens long gaps at any cost in wait. That includes the gap that opens if
+// a contact is cancelled and the provider then rejects its replacement.
 void Annealer::close_long_gaps() {
-  std::vector<Seconds> excesses(model_.nodes.size());
-  for (std::uint32_t node = 0; node < excesses.size(); ++node) excesses[node] = sum_gap_excess(node);
+  std::vector<GapExcess> excesses(model_.nodes.size());
+  for (std::uint32_t node = 0; node < excesses.size(); ++node) excesses[node] = compute_gap_excess(node);
   for (PassIndex index = 0; index < model_.passes.size(); ++index) {
     const SearchPass& pass = model_.passes[index];
     for (std::uint32_t antenna = 0; antenna < pass.antenna_count; ++antenna) {
-      if (excesses[pass.node] == 0 || pass.is_frozen || !allocation_.get_assignment(index).is_empty()) break;
+      if (excesses[pass.node] == GapExcess{} || pass.is_frozen ||
+          !allocation_.get_assignment(index).is_empty())
+        break;
       const bool is_booked = allocation_.book_pass(index, {pass.window, pass.first_antenna + antenna});
-      std::map<std::uint32_t, Seconds> new_excesses;
+      std::map<std::uint32_t, GapExcess> new_excesses;
       for (const AssignmentChange& change : allocation_.get_changes())
         new_excesses[model_.passes[change.pass_index].node];
-      Seconds increase = 0;
+      GapExcess increase;
       for (auto& [node, excess] : new_excesses) {
-        excess = sum_gap_excess(node);
-        increase += excess - excesses[node];
+        excess = compute_gap_excess(node);
+        increase.first += excess.first - excesses[node].first;
+        increase.second += excess.second - excesses[node].second;
       }
-      if (!is_booked || increase >= 0) {
+      if (!is_booked || increase >= GapExcess{}) {
         allocation_.roll_back_changes();
         continue;
       }
       for (const auto& [node, excess] : new_excesses) excesses[node] = excess;
       objective_.evaluate_changes(allocation_.get_changes());
-      finish_move(increase);
+      allocation_.commit_changes();
+      objective_.commit_changes();
     }
   }
 }
 
-Seconds Annealer::sum_gap_excess(std::uint32_t node) const {
+Annealer::GapExcess Annealer::compute_gap_excess(std::uint32_t node) const {
+  return {sum_gap_excess(node, /*counts_new_offers=*/false),
+          sum_gap_excess(node, /*counts_new_offers=*/true)};
+}
+
+Seconds Annealer::sum_gap_excess(std::uint32_t node, bool counts_new_offers) const {
   Seconds excess = 0;
   Seconds idle_time = 0;
-  for (const Slot& slot : allocation_.get_node_timeline(node).get_slots())
-    excess += std::max(slot.start - std::exchange(idle_time, slot.end) - kMaximumGap, 0);
+  for (const Slot& slot : allocation_.get_node_timeline(node).get_slots()) {
+    const SearchPass& pass = model_.passes[slot.pass_index];
+    if (counts_new_offers || !pass.is_offer || !pass.committed_window.is_empty())
+      excess += std::max(slot.start - std::exchange(idle_time, slot.end) - kMaximumGap, 0);
+  }
   return excess + std::max(model_.end_time - idle_time - kMaximumGap, 0);
 }
 

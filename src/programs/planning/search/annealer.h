@@ -27,7 +27,10 @@ class Annealer {
     return first + static_cast<Seconds>(draw_index(last - first + 1));
   }
 
-  Seconds sum_gap_excess(std::uint32_t node) const;
+  // The time by which a node's gaps exceed 12 hours: if every new offer is rejected, and if none is.
+  using GapExcess = std::pair<Seconds, Seconds>;
+  GapExcess compute_gap_excess(std::uint32_t node) const;
+  Seconds sum_gap_excess(std::uint32_t node, bool counts_new_offers) const;
   void try_contact_move();
   void finish_move(double cost_increase);
   PassIndex select_pass();

@@ -56,18 +56,19 @@ void SearchModel::add_pass(const Pass& pass, const Station& station, std::uint32
   SearchNode& node = nodes[pass.node];
   node.passes.push_back(passes.size());
   if (node.group != kNoGroup) passes_by_group[node.group].push_back(passes.size());
-  passes.push_back({.window = window,
-                    .minimum_duration = station.books_whole_passes ? window.get_duration() : minimum_duration,
-                    .node = pass.node,
-                    .first_antenna = first_antenna,
-                    .antenna_count = station.antenna_count,
-                    .first_step = static_cast<std::uint32_t>(steps.size()),
-                    .failure_probability = static_cast<float>(station.failure_probability),
-                    .uplink_bytes_per_second =
-                        static_cast<float>(compute_pass_bytes(pass, &Contact::uplink) * goodput_fraction *
-                                           (1 - station.failure_probability) / window.get_duration()),
-                    .cost_per_second =
-                        static_cast<float>((station.price > 0 ? station.price : -kSpareMinuteReward) / 60)});
+  passes.push_back(
+      {.window = window,
+       .minimum_duration = station.books_whole_passes ? window.get_duration() : minimum_duration,
+       .node = pass.node,
+       .first_antenna = first_antenna,
+       .antenna_count = station.antenna_count,
+       .first_step = static_cast<std::uint32_t>(steps.size()),
+       .failure_probability = static_cast<float>(station.failure_probability),
+       .uplink_bytes_per_second =
+           static_cast<float>(compute_pass_bytes(pass, &Contact::uplink) * goodput_fraction *
+                              (1 - station.failure_probability) / window.get_duration()),
+       .cost_per_second = static_cast<float>((station.price > 0 ? station.price : -kSpareMinuteReward) / 60),
+       .is_offer = station.books_whole_passes});
   const double uplink_bytes_per_second = passes.back().uplink_bytes_per_second;
   node.uplink_bytes += uplink_bytes_per_second * window.get_duration();
   node.highest_uplink_bytes_per_second =

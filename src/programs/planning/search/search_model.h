@@ -20,6 +20,7 @@ struct SearchPass {
   float change_cost = 0;
   Window committed_window;  // Empty if the fleet's plan does not use the pass.
   bool is_frozen = false;
+  bool is_offer = false;  // A provider may reject its booking, and takes back no cancellation.
 };
 
 inline constexpr std::uint32_t kNoGroup = UINT32_MAX;
