@@ -35,9 +35,9 @@ The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with 
 | e09912d3 | From 79,000,000 and 1,079,000,000 | 5,000 | 1 |
 | Near 6c9d09ca | `--faults` with deletions and lost records, from 85,001,000 and 1,085,000,000 | 1,800 | 0 |
 | 6c9d09ca | From 1,086,000,000, with checkpoints | 2,000 | 0 |
-| f69bf3a0 to 91d5f41b | From 7,300,000 | 5,000 | 1 |
+| f69bf3a0 to 91d5f41b | From 7,300,000 | 9,000 | 1 |
 | The same | From 1,007,300,000, with checkpoints | 1,200 | 0 |
-| The same | From 2,000,100,000, with crosslinks | 1,500 | 0 |
+| The same | From 2,000,100,000, with crosslinks | 2,500 | 0 |
 | 91d5f41b | `--fault-pairs`, seed 7,310,000 | 780 | 0 |
 
 Most failures since fc468c4 were of a new kind, and about half were faults of the product. So expect one failure in 7,000 to 30,000 fresh seeds, of a kind
