@@ -48,7 +48,10 @@ A satellite usually asks about a push in its next contact, so that query is the 
 A mismatch proves nothing, because a restore changes every time. So it only causes a hash, in a job of its own, whose result is kept for that fingerprint: a blocked file is read every 5 s, and hashed once.
 That also replaced the special case for shared paths. A deletion now inspects an object only if another push has its path.
 
-What remains is damage that no write caused, such as a bad sector, and a tool that rewrites an S3 object with its old metadata. Only reading finds those, and they are as likely a minute after the release.
+Sizes and times missed a replacement with `cp -p` and `mv`, so the fingerprint also has each file's inode number and birth time. The change time would cause a hash of unchanged files:
+it changes when the data directory drops its hard link to a published file.
+
+What remains is damage that no write caused, such as a bad sector, a write in place that restores the modification time, and a tool that rewrites an S3 object with its old metadata. Only reading finds those, and they are as likely a minute after the release.
 
 The first unit test passed an overwritten file: the simulated disk counted writes for each file, so two files had equal stamps. Its stamps now differ, as real times do.
 

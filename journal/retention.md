@@ -14,7 +14,7 @@ So a deletion needs two unchanged newer files, or one that has just been hashed.
 |---|---|
 | Remember when each file was last hashed | Under `--keep 1`, each deletion has a new kept file, so it saves nothing. |
 | Trust the verification at publication, if it is recent | A clock would decide. |
-| Hash every changed file that is kept | After a restore all have changed, so `--keep 100` would read 100 files each time. It stops at the first intact one. |
+| Hash every changed file that is kept | After a restore all have changed, so `--keep 100` would read 100 files each time. It first stopped at the first intact one, and so counted overwritten files. Now the others are hashed too, and the process caches each result for its fingerprint. |
 
 Streams are examined on 32 threads, and those that finish during one deletion share the next record. Fixed batches would make a verified file wait for the slowest hash of its batch.
 
@@ -53,3 +53,8 @@ A backup without changes is 71 requests, most of them in sequence. A first backu
 A later tester delayed the deletion record of `--keep 1` in a proxy, and deleted the newest file meanwhile. `ls` then listed two files, and the delayed deletion took both: its retry followed the record of `rm` without
 looking at it. A catalog that lacked another gateway's deletion had the same effect in principle. Now each attempt to append first confirms that the catalog, which has just applied the log, still lists the kept files.
 Otherwise the streams of that batch are examined again. That costs no request to the store.
+
+## Symbolic links
+
+A deduplication tool can replace a kept file with a link to an older one. Not counting that file is not enough: the next one would count, and the target behind it would expire.
+So a link in any file that stays ends the pruning of its stream, until the link itself expires. That costs one local directory listing for each such file, and was not timed. A link from another stream is not seen.

@@ -1,6 +1,7 @@
 // Requests that manage the archive's standing retention rules.
 #include "api/handlers.h"
 #include "archive/files/retention_policies.h"
+#include "base/config/text_values.h"
 
 namespace obt {
 namespace {
@@ -30,6 +31,20 @@ RetentionScope parse_retention_scope(const ApiCall& call) {
   return {
       call.get_published_files().resolve_node_spelling(get_parameter(call.query, "node"), query.node_name),
       query.stream};
+}
+
+// The rule's node may have left the fleet, so the rules supply the spelling of its name.
+RetentionScope resolve_removed_scope(const ApiCall& call, const RetentionPolicies& policies) {
+  RetentionScope scope{get_parameter(call.query, "node"), get_parameter(call.query, "stream")};
+  std::vector<std::string> spellings;
+  for (const auto& [other_scope, policy] : policies.get_policies()) {
+    if (other_scope.stream == scope.stream &&
+        to_lower_case(other_scope.node_name) == to_lower_case(scope.node_name))
+      spellings.push_back(other_scope.node_name);
+  }
+  if (spellings.size() == 1)
+    scope.node_name = call.get_published_files().resolve_node_spelling(scope.node_name, spellings.front());
+  return scope;
 }
 
 }  // namespace
@@ -66,9 +81,9 @@ HttpResponse set_retention_policy(const ApiCall& call) {
 HttpResponse remove_retention_policy(const ApiCall& call) {
   const std::shared_ptr<ObjectStore> store = open_retention_store(call);
   reject_empty_parameter(call.request.target);
-  // The rule's node may have left the fleet.
-  const RetentionScope scope{get_parameter(call.query, "node"), get_parameter(call.query, "stream")};
   RetentionPolicies policies(*store);
+  policies.read_new_records();
+  const RetentionScope scope = resolve_removed_scope(call, policies);
   const RetentionPolicy policy = policies.remove_policy(scope);
   call.get_published_files().fence_deletions();
   return make_json_response(describe_retention_policy(policies, scope, policy));

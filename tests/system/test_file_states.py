@@ -187,7 +187,6 @@ def test_rm_during_a_republication_leaves_no_object(cluster):
         assert cluster.list_files() == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fingerprint has only sizes and times")
 @on_directory_store
 def test_satellite_keeps_a_file_that_is_replaced_with_equal_size_and_modification_time(cluster):
     transfer = publish_without_telling_the_node(cluster, "bbbb")
@@ -198,3 +197,30 @@ def test_satellite_keeps_a_file_that_is_replaced_with_equal_size_and_modificatio
     cluster.start_nodes("sat-01")
     wait_until(lambda: is_released(cluster, transfer) or "release_blocked" in cluster.list_problem_kinds())
     assert not is_released(cluster, transfer)
+
+
+@on_directory_store
+@pytest.mark.parametrize("swaps_members", [False, True])
+def test_directory_is_hashed_only_if_its_members_have_other_inodes(cluster, tmp_path, swaps_members):
+    (tmp_path / "checkpoint").mkdir()
+    for name in "ab":
+        (tmp_path / "checkpoint" / name).write_bytes(os.urandom(300))
+    cluster.kill_nodes("archive-1")
+    transfer = push_path(cluster, tmp_path / "checkpoint", stream="s")
+    wait_until(lambda: cluster.get_status(transfer, "sat-01")["custody_bytes"] > 0)
+    cluster.kill_nodes("sat-01")
+    cluster.start_nodes("archive-1")
+    wait_until(lambda: cluster.get_status(transfer).get("state") == "visible")
+    paths = [cluster.store / "objects/sat-01/s/00000001/checkpoint" / name for name in "ab"]
+    statuses = [path.stat() for path in paths]
+    if swaps_members:
+        paths[0].rename(tmp_path / "a")
+        paths[1].rename(paths[0])
+        (tmp_path / "a").rename(paths[1])
+    else:  # Only a hash would find this damage, which resembles a bad sector.
+        paths[0].write_bytes(bytes(300))
+    for path, status in zip(paths, statuses, strict=True):
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    cluster.start_nodes("sat-01")
+    wait_until(lambda: is_released(cluster, transfer) or "release_blocked" in cluster.list_problem_kinds())
+    assert is_released(cluster, transfer) != swaps_members

@@ -5,7 +5,7 @@ import signal
 import threading
 
 import pytest
-from archive_cluster import ArchiveCluster
+from archive_cluster import ArchiveCluster, remove_path
 from archive_cluster import archive_cluster as cluster  # noqa: F401
 from backup_support import flip_bit, list_names
 from command_support import push_path, write_random_file
@@ -232,7 +232,6 @@ def test_file_stays_if_rm_deletes_its_successor_first(cluster, command):
         assert cluster.list_files() == {2: "s1"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check of a kept file follows links")
 @on_directory_store
 def test_prune_keeps_the_target_of_a_kept_symbolic_link(cluster):
     for _ in range(2):
@@ -244,10 +243,60 @@ def test_prune_keeps_the_target_of_a_kept_symbolic_link(cluster):
     assert newer_path.exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two unchanged files end all hashing")
 @on_directory_store
 def test_overwritten_file_does_not_count_behind_two_unchanged_ones(cluster):
     publish_files(cluster, "s", 4)
     (cluster.store / "objects/sat-01/s/00000002/s1").write_text("other content")
-    cluster.run_command("archive-1", "prune", "--keep", 3)
+    assert "00000002/s1" in cluster.run_command("archive-1", "prune", "--keep", 3).stderr
     assert "s0" in list_names(cluster.store)
+
+
+@on_directory_store
+def test_restored_files_count_and_an_overwritten_one_of_equal_size_does_not(cluster):
+    publish_files(cluster, "s", 5)
+    for path in list(cluster.store.glob("objects/sat-01/s/*/*")):
+        content = path.read_bytes()
+        path.unlink()
+        path.write_bytes(content)
+    flip_bit(cluster.store / "objects/sat-01/s/00000003/s2")
+    assert "00000003/s2" in cluster.run_command("archive-1", "prune", "--keep", 3).stderr
+    assert list_names(cluster.store) == ["s1", "s2", "s3", "s4"]
+
+
+@on_directory_store
+@pytest.mark.parametrize("suffix", ["", "/a"], ids=["sequence_directory", "file"])
+def test_target_of_a_symbolic_link_stays_until_the_link_expires(cluster, suffix):
+    for _ in range(3):
+        cluster.publish_file("a")
+    link = cluster.store / f"objects/sat-01/s/00000003{suffix}"
+    remove_path(link)
+    link.symlink_to(cluster.store / f"objects/sat-01/s/00000001{suffix}")
+    assert "is a symbolic link" in cluster.run_command("archive-1", "prune", "--keep", 1).stderr
+    assert list(cluster.list_files()) == [1, 2, 3]
+    cluster.publish_file("b")
+    cluster.run_command("archive-1", "prune", "--keep", 1)
+    assert cluster.list_files() == {4: "b"}
+
+
+@on_directory_store
+def test_remove_ignores_the_letter_case_of_a_node_name(cluster):
+    for stream in "ab":
+        run_retention(cluster, "set", f"SAT-01/{stream}", "--keep", 1)
+    run_retention(cluster, "remove", "SAT-01/a")
+    assert [(rule["node"], rule["stream"]) for rule in list_rules(cluster)] == [("sat-01", "b")]
+    cluster.configure_nodes({"sat-02": 2, "gs-01": 11, "archive-1": 21})
+    cluster.start_nodes("archive-1")
+    run_retention(cluster, "remove", "Sat-01/b")
+    assert list_rules(cluster) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="prune looks for links only within a stream")
+@on_directory_store
+def test_prune_keeps_the_target_of_a_symbolic_link_from_another_stream(cluster):
+    for name, stream in [("a", "s"), ("b", "s"), ("a", "other")]:
+        cluster.publish_file(name, stream)
+    link = cluster.store / "objects/sat-01/other/00000001/a"
+    link.unlink()
+    link.symlink_to(cluster.store / "objects/sat-01/s/00000001/a")
+    cluster.run_command("archive-1", "prune", "--keep", 1)
+    assert link.exists()

@@ -16,6 +16,11 @@ constexpr int kRequiredEvidence = 2;
 
 struct KeptFileDeleted : std::exception {};
 
+struct HashSlotReleaser {
+  void operator()(std::counting_semaphore<>* slots) const { slots->release(); }
+};
+using HashSlot = std::unique_ptr<std::counting_semaphore<>, HashSlotReleaser>;
+
 // The publishing node's clock may have been behind.
 WallTime get_publication_time(const TransferStatus& file) {
   return std::max(file.final_time.value_or(WallTime()), get_creation_time(file.id));
@@ -109,19 +114,25 @@ class RetentionScan {
     KeptFiles kept_files{kept_count};
     std::set<std::string> expired_keys;
     std::vector<TransferStatus> expired_files;
+    bool keeps_link = false;
     files_.visit_indexed_files(task.stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> batch) {
       std::span<TransferStatus> remaining_files = batch;
       while (!remaining_files.empty() && !kept_files.is_complete()) {
         const std::size_t count = std::min<std::uint64_t>(remaining_files.size(),
                                                           kept_files.required_count - kept_files.keys.size());
+        keeps_link = report_symbolic_link(remaining_files.first(count));
+        if (keeps_link) return false;
         add_kept_files(remaining_files.first(count), kept_files);
         remaining_files = remaining_files.subspan(count);
       }
       for (TransferStatus& file : remaining_files) {
         const std::string key = format_file_key(file);
-        if (kept_files.keys.contains(key) || !expired_keys.insert(key).second ||
-            !is_deletable(file, task.rule))
+        if (kept_files.keys.contains(key) || !expired_keys.insert(key).second) continue;
+        if (!is_deletable(file, task.rule)) {
+          keeps_link = report_symbolic_link({&file, 1});
+          if (keeps_link) return false;
           continue;
+        }
         for (TransferStatus& push : files_.list_other_pushes_at_path(file)) {
           if (push.content->sha256 == file.content->sha256) expired_files.push_back(std::move(push));
         }
@@ -131,7 +142,23 @@ class RetentionScan {
         submit_existing_files({&task, kept_files.push_ids, std::exchange(expired_files, {})});
       return true;
     });
-    submit_existing_files({&task, kept_files.push_ids, std::move(expired_files)});
+    if (!keeps_link) submit_existing_files({&task, kept_files.push_ids, std::move(expired_files)});
+  }
+
+  // Returns whether a file in kept_files has a symbolic link, whose target may be in any expired file.
+  bool report_symbolic_link(std::span<const TransferStatus> kept_files) {
+    return std::ranges::any_of(kept_files, [this](const TransferStatus& file) {
+      const std::optional<Path> link = files_.find_symbolic_link(file);
+      if (link)
+        report_damage(file, fmt::format("{} is a symbolic link, so older files stay", link->string()));
+      return link.has_value();
+    });
+  }
+
+  void report_damage(const TransferStatus& file, const std::string& reason) {
+    run_callback([&] {
+      if (damaged_ids_.insert(file.id).second) options_.report_damage(file, reason);
+    });
   }
 
   // A damaged file must not displace an intact one.
@@ -155,12 +182,13 @@ class RetentionScan {
   }
 
   // Returns whether the file counts. It adds the file's evidence, or reports its damage.
-  bool check_kept_file(const StoredFileState& state, KeptFiles& kept_files) {
+  bool check_kept_file(StoredFileState state, KeptFiles& kept_files) {
     using enum FileCondition;
+    const bool needs_evidence = kept_files.evidence < kRequiredEvidence;
+    if (state.condition == kUnverified && !needs_evidence) state = verify_changed_file(state.push);
     if (state.condition == kAbsent) return false;
     if (state.condition == kUnavailable) throw Error(ErrorCode::kUnavailable, "{}", state.cause);
     const bool is_unchanged = state.condition == kPresent;
-    const bool needs_evidence = kept_files.evidence < kRequiredEvidence;
     const bool should_hash = is_unchanged
                                  ? needs_evidence && kept_files.required_count == 1
                                  : needs_evidence || !files_.list_other_pushes_at_path(state.push).empty();
@@ -168,26 +196,36 @@ class RetentionScan {
                                : should_hash               ? hash_file(state.push)
                                                            : "";
     TransferStatus file = state.push;
-    if (should_hash) files_.mark_absent_files({&file, 1});  // It may have been deleted during the read.
+    // It may have been deleted during a read.
+    if (should_hash || !reason.empty()) files_.mark_absent_files({&file, 1});
     if (file.is_deleted) return false;
     if (!reason.empty()) {
-      run_callback([&] {
-        if (damaged_ids_.insert(file.id).second) options_.report_damage(file, reason);
-      });
+      report_damage(file, reason);
       return false;
     }
     kept_files.evidence += should_hash ? kRequiredEvidence : 1;
     return true;
   }
 
+  // The result is cached for the object's fingerprint, because all kept files differ after a restore.
+  StoredFileState verify_changed_file(const TransferStatus& file) {
+    const HashSlot slot = acquire_hash_slot(file);
+    check_cancellation();
+    return files_.inspect_objects({&file, 1}, HashPolicy::kHashChangedObject).front();
+  }
+
   std::string hash_file(const TransferStatus& file) {
-    const auto release_slot = [](auto* slots) { slots->release(); };
-    std::unique_ptr<decltype(large_hash_slots_), decltype(release_slot)> slot;
+    const HashSlot slot = acquire_hash_slot(file);
+    return files_.verify_file(file, [this] { check_cancellation(); });
+  }
+
+  HashSlot acquire_hash_slot(const TransferStatus& file) {
+    HashSlot slot;
     if (file.content->size_bytes > kMinimumPartBytes) {
       large_hash_slots_.acquire();
       slot.reset(&large_hash_slots_);
     }
-    return files_.verify_file(file, [this] { check_cancellation(); });
+    return slot;
   }
 
   // The files of the streams that finish during one call of the visitor form the next batch.

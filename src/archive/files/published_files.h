@@ -39,6 +39,9 @@ class PublishedFiles {
   std::vector<StoredFileState> inspect_objects(std::span<const TransferStatus> pushes,
                                                HashPolicy policy) const;
 
+  // Returns the path of a symbolic link at or below the sequence directory of a push in a directory store.
+  std::optional<Path> find_symbolic_link(const TransferStatus& file) const;
+
   void mark_absent_files(std::span<TransferStatus> files) const;  // Sets is_deleted.
   // Also of those that are too short, or whose path has the file of another push.
   void mark_incomplete_files(std::span<TransferStatus> files) const;

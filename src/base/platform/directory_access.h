@@ -1,4 +1,4 @@
-// Tests the permissions and the device of a directory without changing it.
+// Tests the permissions, the device and the inode of a path without changing it.
 #pragma once
 
 #include "base/core/file_system.h"
@@ -10,5 +10,8 @@ namespace obt {
 void check_directory_access(FileSystem& file_system, const Path& path);
 // False unless both paths exist. Only a PosixFileSystem has devices.
 bool is_same_device(FileSystem& file_system, const Path& first_path, const Path& second_path);
+// A hash of the inode number and birth time. It changes when another file replaces `path`, but not with a
+// rename or a hard link. It is 0 if `path` does not exist. Only a PosixFileSystem has inodes.
+std::uint64_t read_inode_stamp(FileSystem& file_system, const Path& path);
 
 }  // namespace obt

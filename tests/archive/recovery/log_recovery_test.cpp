@@ -117,7 +117,7 @@ TEST_F(RetentionTest, FileThatAnotherGatewayDeletesDuringTheScanHasNotVanished) 
   EXPECT_EQ(file_count, kVanishedCount);
 }
 
-TEST_F(RetentionTest, HashesOneFileAndOnlyIfAnotherExpires) {
+TEST_F(RetentionTest, HashesFilesWithoutAFingerprintOnlyIfAnotherExpires) {
   add_statuses({stored, create_file(3, 2), create_file(4, 3)});
   const auto count_hashed_blocks = [&](const RetentionRule& rule) {
     int block_count = 0;
@@ -125,7 +125,8 @@ TEST_F(RetentionTest, HashesOneFileAndOnlyIfAnotherExpires) {
                         {.check_cancellation = [&] { ++block_count; }});
     return block_count;
   };
-  EXPECT_EQ(count_hashed_blocks({.kept_count = 2}), 1);
+  EXPECT_EQ(count_hashed_blocks({.kept_count = 2}), 2);
+  EXPECT_EQ(count_hashed_blocks({.kept_count = 2}), 1);  // The result for the second file is cached.
   EXPECT_EQ(count_hashed_blocks({.kept_count = 3}), 0);
   EXPECT_EQ(count_hashed_blocks({.kept_count = 0}), 0);
   EXPECT_EQ(count_hashed_blocks({.published_before = get_creation_time(stored.id)}), 0);

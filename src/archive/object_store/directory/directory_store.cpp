@@ -41,14 +41,23 @@ bool is_concurrent_change(const Error& error) {
   return error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kInvalidArgument;
 }
 
-// A digest of the names, sizes, executable bits and modification stamps.
-Bytes compute_tree_fingerprint(std::span<const TarEntry> entries) {
+// It changes when the file is written or replaced. The change time is unusable here: it also changes when the
+// data directory drops its hard link to a published file.
+std::uint64_t read_version_stamp(FileSystem& file_system, const Path& path,
+                                 std::uint64_t modification_stamp) {
+  return modification_stamp ^ read_inode_stamp(file_system, path);
+}
+
+// A digest of the names, sizes, executable bits and version stamps.
+Bytes compute_tree_fingerprint(FileSystem& file_system, const Path& root, std::span<const TarEntry> entries) {
   Encoder encoder;
   for (const TarEntry& entry : entries) {
     encoder.write(entry.path);
     encoder.write(entry.size_bytes);
     encoder.write(entry.is_executable);
-    encoder.write(entry.modification_stamp);
+    encoder.write(entry.is_directory
+                      ? std::uint64_t{0}
+                      : read_version_stamp(file_system, root / entry.path, entry.modification_stamp));
   }
   return encode_value(compute_sha256(encoder.take_bytes()));
 }
@@ -490,11 +499,13 @@ class DirectoryStore final : public ObjectStore {
     TarPacker(file_system_, path, CacheMode::kDirect).write_archive(sink);
   }
 
-  // It changes when a file at or below `path` is written, added or removed.
+  // It changes when a file at or below `path` is written, replaced, added or removed.
   Bytes compute_fingerprint(const Path& path) {
     const FileStatus status = require_status(path);
-    if (!status.is_directory) return encode_value(std::vector{status.size_bytes, status.modification_stamp});
-    return compute_tree_fingerprint(TarPacker(file_system_, path).get_entries());
+    if (status.is_directory)
+      return compute_tree_fingerprint(file_system_, path, TarPacker(file_system_, path).get_entries());
+    return encode_value(
+        std::vector{status.size_bytes, read_version_stamp(file_system_, path, status.modification_stamp)});
   }
 
   // Returns false if files that `predicate` reads vanish or change, as when another gateway renames them.
@@ -709,7 +720,7 @@ class DirectoryStore::Writer final : public ObjectWriter {
       store_.layouts_.save_layout(object_, file_.get_members(), *tar_file, temporary_directory / "layout");
       if (store_.options_.collects_tar_layouts) store_.layouts_.collect_layouts();
     }
-    return compute_tree_fingerprint(packer.get_entries());
+    return compute_tree_fingerprint(file_system_, staged_path_, packer.get_entries());
   }
 
   DirectoryStore& store_;
