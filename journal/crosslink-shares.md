@@ -81,3 +81,5 @@ Opening the contact of the next source in advance would save one.
 **Real processes** were measured only on a machine with a load of 90 on 32 cores. The shared pass gave 0.911, 0.937 and 0.937, and the former design 0.930, 0.943 and 0.939 beside it. In the worst run, the
 source six hops away stayed near 85% of the rate, and scheduling delays once passed for a full queue, which lowered the offer by a fifth for 2 s. With all three fleets running at once, 189 processes, the waits were
 9.5, 14.3 and 11.4 minutes against 7.6, 5.6 and 8.8 simulated. We have not separated the machine's part from the protocol's.
+
+On an idle machine, in three alternating runs on real processes, the shared pass later gave 0.951, 0.951 and 0.953, and the former design 0.949, 0.950 and 0.951. So the load had caused the shortfall.
