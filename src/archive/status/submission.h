@@ -9,8 +9,9 @@ class PushWriter;
 
 struct Submission {
   std::string stream;
-  std::string name;                // The file name of a push, or the object name of a pull.
-  std::uint32_t prefix_bytes = 0;  // As in Manifest.
+  std::string name;                  // The file name of a push, or the object name of a pull.
+  std::uint32_t prefix_bytes = 0;    // As in Manifest.
+  std::uint64_t prefetch_bytes = 0;  // As in Manifest.
   bool is_directory = false;
   std::vector<std::string> stream_prefixes;  // Of its token. Empty: every stream.
   std::optional<std::uint64_t> size_bytes;   // Of a push; nullopt for standard input.

@@ -50,7 +50,9 @@ enum class MessageType {
   kRetiredShardCheck,  // A satellite of 0.4.0 sends it, and continues after 3 s without a reply.
   kWithheldPullList,
   kPlanRequest,
-  kMaximum = kPlanRequest,
+  kShardListRequest,
+  kShardListPage,
+  kMaximum = kShardListPage,
 };
 
 inline constexpr std::size_t kMaximumIdsPerMessage = 512;

@@ -22,7 +22,8 @@ enum class RecordTable {
   kBase,
   kPullBase,
   kRelease,
-  kMaximum = kRelease
+  kDeferredPull,
+  kMaximum = kDeferredPull
 };
 
 enum class WriteOutcome {

@@ -83,13 +83,14 @@ struct Content {
   PayloadVersion payload_version = 0;
   // Of a shard as it was put: recompression may gain even if the put has found it incompressible.
   bool may_be_unwrapped = false;
+  Bytes member_checksums;  // Of a pushed directory. See member_checksums.h.
   Bytes unknown_fields;
 
   const std::string& get_origin() const { return origin.empty() ? encoded_origin : origin; }
   bool operator==(const Content&) const = default;
   OBT_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256, segment_bytes,
              verbatim_bytes, base, can_be_base, oldest_base_sequence, origin, encoded_origin, base_origin,
-             alternatives, slice_states, payload_version, may_be_unwrapped)
+             alternatives, slice_states, payload_version, may_be_unwrapped, member_checksums)
   OBT_VERSION_1_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256,
                        segment_bytes)
 };
@@ -142,6 +143,8 @@ struct Manifest {
   std::optional<WallTime> final_time;  // Only with a deadline, which saves downlink capacity.
   std::string refusal_code;
   std::string refusal_text;
+  // Of a pull: it waits while it, its predecessors and its stream's files in the inbox exceed this. 0: never.
+  std::uint64_t prefetch_bytes = 0;
   Bytes unknown_fields;
 
   const std::string& get_resolved_name() const {
@@ -154,7 +157,7 @@ struct Manifest {
              if_infeasible, priority, revision, state, sequence, signer, signature, signature_version, ticket,
              position, base, lineage, abandons_predecessors, offered_base, prefix_bytes, is_unknown_push,
              submitted_by, abandoned_by, is_superseded, accepts_encoded_restore, offered_base_origin,
-             priority_version, final_time, refusal_code, refusal_text)
+             priority_version, final_time, refusal_code, refusal_text, prefetch_bytes)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content,
                        deadline, if_infeasible, priority, revision, state, sequence, signer, signature)
 };

@@ -32,7 +32,8 @@ Manifest TransferFactory::create_manifest(NodeId orbital_node, Direction directi
           .if_infeasible = submission.if_infeasible,
           .priority = submission.priority,
           .prefix_bytes = submission.prefix_bytes,
-          .submitted_by = submission.token_name == kNodeTokenName ? "" : submission.token_name};
+          .submitted_by = submission.token_name == kNodeTokenName ? "" : submission.token_name,
+          .prefetch_bytes = submission.prefetch_bytes};
 }
 
 Manifest TransferFactory::create_data_set_manifest(NodeId orbital_node, const Submission& submission,
