@@ -19,8 +19,10 @@ struct AcceptedLog {
 struct Epoch {
   std::uint64_t number = 0;
   std::map<std::string, AcceptedLog> logs;  // By key.
+  // The store was a mirror until this epoch, so it has every outcome that a gateway has sent to another role.
+  bool is_promotion = false;
 
-  OBT_FIELDS(number, logs)
+  OBT_FIELDS(number, logs, is_promotion)
 };
 
 // Methods are thread-safe and do not block.

@@ -68,9 +68,12 @@ std::optional<Epoch> read_epoch(ObjectStore& store, std::uint64_t number) {
   return load_intact_record<Epoch>(store, format_epoch_key(number));
 }
 
-void begin_epoch(ObjectStore& store, std::set<std::string> closed_logs, std::span<const Receipt> receipts) {
+void begin_epoch(ObjectStore& store, std::set<std::string> closed_logs, std::span<const Receipt> receipts,
+                 bool is_promotion) {
+  // The former primary may have begun epochs that its mirror lacks, and nodes ignore earlier epochs.
+  constexpr std::uint64_t kPromotionEpochStep = 16;
   const std::uint64_t last_number = read_epoch_number(store);
-  Epoch epoch{last_number + 1};
+  Epoch epoch{.number = last_number + (is_promotion ? kPromotionEpochStep : 1), .is_promotion = is_promotion};
   std::set<std::string> damaged_logs;
   for (const Receipt& receipt : receipts) {
     epoch.number = std::max(epoch.number, receipt.position.epoch + 1);

@@ -31,6 +31,7 @@ std::uint64_t read_epoch_number(ObjectStore& store);
 std::optional<Epoch> read_epoch(ObjectStore& store, std::uint64_t number);  // nullopt if it is damaged.
 // Accepts the store as it is, in an epoch above its last and above those of `receipts`. The logs of
 // `receipts` are searched for damaged records. closed_logs are listed even if the store lacks them.
-void begin_epoch(ObjectStore& store, std::set<std::string> closed_logs, std::span<const Receipt> receipts);
+void begin_epoch(ObjectStore& store, std::set<std::string> closed_logs, std::span<const Receipt> receipts,
+                 bool is_promotion = false);
 
 }  // namespace obt

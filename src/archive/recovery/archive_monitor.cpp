@@ -106,7 +106,7 @@ void ArchiveMonitor::start_probe() {
 
 void ArchiveMonitor::run_probe(Probe& probe) {
   ObjectStore& store = store_.get_unguarded_store();
-  const bool was_intact = std::exchange(was_store_intact_, false);
+  const bool was_intact = was_store_intact_.exchange(false);
   const StoreIdentity identity = read_store_identity(store);
   probe.store_ids = identity.ids;
   if (!probe.has_expected_id()) return;

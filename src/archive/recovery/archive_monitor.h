@@ -29,6 +29,7 @@ class ArchiveMonitor {
   // Not empty while the store is rolled back. The gateway then neither writes nor releases.
   const std::vector<Receipt>& get_failed_receipts() const { return memory_.failed_receipts; }
   std::uint64_t get_epoch() const { return registry_.get_epoch()->number; }
+  bool is_promotion_epoch() const { return registry_.get_epoch()->is_promotion; }
   Receipt get_receipt(const std::string& log_key) const;  // In this epoch.
   LogRegistry& get_registry() const { return registry_; }
   // Whether the logs of this epoch have the outcomes that only that gateway had.
@@ -39,6 +40,7 @@ class ArchiveMonitor {
   void record_recovery(NodeId gateway, std::uint64_t epoch);
   // Begins an epoch: the operator declares that the store is the archive, whatever it lacks.
   void accept_store(EventLoop::Completion completion);
+  void repeat_store_check() { was_store_intact_ = false; }  // The next probe calls migrate_store again.
 
   ObserverList<> obstacle_observers;
   ObserverList<> epoch_observers;  // Before the gateway writes in the new epoch.
@@ -97,7 +99,7 @@ class ArchiveMonitor {
   std::uint64_t success_count_ = 0;  // The store's, when the last probe or its timeout started.
   std::optional<std::uint64_t> checked_failure_count_;  // For run_probe().
   // Likewise. After any fault the migration is repeated, because a restore may have brought old records.
-  bool was_store_intact_ = false;
+  std::atomic<bool> was_store_intact_ = false;
   std::uint64_t migrated_format_ = kStoreFormat;  // Lower only if the store had no space for the new number.
   bool is_store_identified_ = false;
   bool is_store_readable_ = false;

@@ -134,7 +134,16 @@ void LogRecovery::compare_log(const std::string& node_name, Differences& differe
     }
   };
   catalog_.visit_statuses(compare_status, query);
-  differences.lost_outcomes[node_name] = create_restatements(files_, std::move(lost_statuses));
+  std::vector<PublicationOutcome>& outcomes = differences.lost_outcomes[node_name];
+  outcomes = create_restatements(files_, std::move(lost_statuses));
+  if (!monitor_.is_promotion_epoch()) return;
+  // No copy of a file that the mirror lacked was released. Without a record its push stays ahead of the
+  // stream's cursor, so it is published again in order.
+  std::erase_if(outcomes, [&](const PublicationOutcome& outcome) {
+    if (!outcome.is_missing || logged_outcomes.contains(outcome.manifest.id)) return false;
+    differences.unmirrored_files.push_back(describe_outcome(outcome));
+    return true;
+  });
 }
 
 void LogRecovery::resolve_differences(Differences differences, std::uint64_t epoch) {
@@ -143,6 +152,7 @@ void LogRecovery::resolve_differences(Differences differences, std::uint64_t epo
         status.state == TransferState::kAbandoned ? "" : format_visible_path(context_.cluster, status);
     catalog_.amend_status(std::move(status));
   }
+  for (TransferStatus& file : differences.unmirrored_files) catalog_.amend_status(std::move(file));
   const std::vector<NodeId> nodes = context_.cluster.list_nodes(Role::kOrbital);
   const auto finish_step = [this, epoch, remaining_count = std::make_shared<std::size_t>(nodes.size() + 1)] {
     if (--*remaining_count == 0) finish_recovery(epoch);

@@ -44,11 +44,26 @@ struct LinkConfig {
   std::optional<NodeId> relay_engine_id;
 };
 
+// A second store, to which the gateways copy what they confirm. The members are as in ArchiveConfig.
+struct MirrorConfig {
+  std::string store;
+  std::string endpoint;
+  std::string profile;
+
+  bool operator==(const MirrorConfig&) const = default;
+};
+
 struct ArchiveConfig {
   std::string store;                // An absolute directory, or s3://BUCKET/PREFIX.
   std::string endpoint;             // S3 only.
   std::optional<std::uint64_t> id;  // `obt archive format` writes it.
   bool is_relative_path = false;    // The cluster file names the directory by a relative path.
+  std::string profile;              // S3 only: the AWS profile of its credentials. Empty: the default chain.
+  std::optional<MirrorConfig> mirror;
+
+  ArchiveConfig describe_mirror() const {  // Requires `mirror`.
+    return {.store = mirror->store, .endpoint = mirror->endpoint, .id = id, .profile = mirror->profile};
+  }
 };
 
 struct ClusterConfig {

@@ -95,20 +95,38 @@ class ClusterReader {
     return entry->second;
   }
 
-  void read_archive(const toml::table& table) {
-    const TomlSection section(table, {"store", "id", "endpoint"});
-    config_.archive.store = section.parse_required("store", [&](const std::string& text) {
+  ArchiveConfig read_store(const TomlSection& section) const {
+    ArchiveConfig config;
+    config.store = section.parse_required("store", [&](const std::string& text) {
       if (text.starts_with("s3://")) return text;
-      config_.archive.is_relative_path = Path(text).is_relative();
+      config.is_relative_path = Path(text).is_relative();
       if (text.find("://") == std::string::npos) return resolve_path(text).string();
       throw Error(ErrorCode::kInvalidArgument, "'{}' is neither a directory nor s3://BUCKET/PREFIX", text);
     });
-    config_.archive.id = section.parse_optional("id", parse_archive_id);
-    const auto parse_endpoint = [&](const std::string& text) {
-      if (config_.archive.store.starts_with("s3://")) return text;
+    const auto parse_s3_setting = [&](const std::string& text) {
+      if (config.store.starts_with("s3://")) return text;
       throw Error(ErrorCode::kInvalidArgument, "requires store = \"s3://BUCKET/PREFIX\"");
     };
-    config_.archive.endpoint = section.parse_optional("endpoint", parse_endpoint).value_or("");
+    config.endpoint = section.parse_optional("endpoint", parse_s3_setting).value_or("");
+    config.profile = section.parse_optional("profile", parse_s3_setting).value_or("");
+    return config;
+  }
+
+  void read_archive(const toml::table& table) {
+    const TomlSection section(table, {"store", "id", "endpoint", "profile", "mirror"});
+    ArchiveConfig& archive = config_.archive = read_store(section);
+    archive.id = section.parse_optional("id", parse_archive_id);
+    if (!table.contains("mirror")) return;
+    const TomlSection mirror_section(section.get_table("mirror"), {"store", "endpoint", "profile"});
+    const ArchiveConfig mirror = read_store(mirror_section);
+    const std::string store_prefix = Path(archive.store) / "";
+    const std::string mirror_prefix = Path(mirror.store) / "";
+    if (mirror.endpoint == archive.endpoint &&
+        (store_prefix.starts_with(mirror_prefix) || mirror_prefix.starts_with(store_prefix))) {
+      throw mirror_section.create_error(
+          "store", fmt::format("'{}' overlaps the archive's store '{}'", mirror.store, archive.store));
+    }
+    archive.mirror = {mirror.store, mirror.endpoint, mirror.profile};
   }
 
   void read_node(const toml::table& table) {
@@ -119,6 +137,7 @@ class ClusterReader {
     node.name = section.parse_required("name", [this](const std::string& name) {
       validate_node_name(name);
       require_name_fits_store(name, config_.archive.store);
+      if (config_.archive.mirror) require_name_fits_store(name, config_.archive.mirror->store);
       return name;
     });
     node.id = section.parse_required("id", parse_node_id);
@@ -229,8 +248,13 @@ std::string format_cluster_config(const ClusterConfig& config) {
     text += format_string_key("ground_protocol", to_string(*config.ground_protocol));
   if (config.space_mtu) text += fmt::format("space_mtu = {}\n", *config.space_mtu);
   text += "\n[archive]\n" + format_string_key("store", config.archive.store) +
-          format_string_key("endpoint", config.archive.endpoint);
+          format_string_key("endpoint", config.archive.endpoint) +
+          format_string_key("profile", config.archive.profile);
   if (config.archive.id) text += format_archive_id(*config.archive.id) + '\n';
+  if (const std::optional<MirrorConfig>& mirror = config.archive.mirror) {
+    text += "\n[archive.mirror]\n" + format_string_key("store", mirror->store) +
+            format_string_key("endpoint", mirror->endpoint) + format_string_key("profile", mirror->profile);
+  }
   for (const NodeConfig& node : config.nodes) text += format_node(node);
   for (const LinkConfig& link : config.links) {
     text += "\n[[links]]\n" + format_string_key("from", config.get_node(link.from).name) +

@@ -287,6 +287,7 @@ void NodeRuntime::apply_configuration(ClusterConfig cluster, ApiCredentials cred
     cluster_.nodes = cluster.nodes;
     cluster_.links = std::move(cluster.links);
     cluster_.archive.id = cluster.archive.id;
+    cluster_.archive.mirror = cluster.archive.mirror;
     cluster_.space_mtu = cluster.space_mtu;
     if (!credentials.tls_context) credentials.tls_context = credentials_.tls_context;
     credentials_ = std::move(credentials);

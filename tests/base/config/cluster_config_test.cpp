@@ -62,6 +62,16 @@ TEST(ClusterConfigTest, ReadsWhatItFormats) {
   EXPECT_EQ(format_cluster_config(load_text(text)), text);
 }
 
+TEST(ClusterConfigTest, ReadsMirrorAndRejectsOneThatOverlapsTheStore) {
+  const MirrorConfig mirror{"s3://bucket/prefix", "https://other.example", "site-b"};
+  ClusterConfig config = load_text(kCluster);
+  config.archive.mirror = mirror;
+  EXPECT_EQ(load_text(format_cluster_config(config)).archive.mirror, mirror);
+  config.archive.mirror = {config.archive.store + "/mirror"};
+  EXPECT_THAT([&] { load_text(format_cluster_config(config)); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("overlaps the archive's store")));
+}
+
 // Release 0.4.0 rejects the key.
 TEST(ClusterConfigTest, FormatsCrosslinkPlanOnlyIfItIsSet) {
   EXPECT_THAT(format_cluster_config(load_text(kCluster)), testing::Not(testing::HasSubstr("crosslink")));

@@ -108,6 +108,7 @@ void PublicationDriver::handle_recovery(NodeId gateway, std::uint64_t epoch) {
 }
 
 std::vector<NodeId> PublicationDriver::list_unrecovered_gateways() const {
+  if (monitor_.is_promotion_epoch()) return {};
   std::vector<NodeId> gateways = context_.cluster.list_nodes(Role::kArchive);
   std::erase_if(gateways, [this](NodeId gateway) {
     return gateway == context_.self || monitor_.has_recovered(gateway) ||
