@@ -61,6 +61,11 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
       transfer.add_field("base_object", content->base_origin);
   }
   transfer.add_field("custody_bytes", status.custody_bytes);
+  if (!status.neighbor_bytes.empty()) {
+    Json sources;
+    for (const auto& [node, size_bytes] : status.neighbor_bytes) sources[get_node_name(node)] = size_bytes;
+    transfer.add_field("neighbor_bytes", sources);
+  }
   transfer.add_field("eta", status.eta);
   transfer.add_field("priority", status.priority);
   transfer.add_field("deadline", status.deadline);

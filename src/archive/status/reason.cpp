@@ -43,6 +43,7 @@ std::string_view to_string(ReasonCode code) {
     case kTransmitterInhibited: return "transmitter_inhibited";
     case kNodeDecommissioned: return "node_decommissioned";
     case kSuperseded: return "superseded";
+    case kWaitingForNeighbor: return "waiting_for_neighbor";
     case kUnknown: break;
   }
   // clang-format on

@@ -45,7 +45,8 @@ enum class ReasonCode {
   kTransmitterInhibited,
   kNodeDecommissioned,
   kSuperseded,
-  kMaximum = kSuperseded,
+  kWaitingForNeighbor,
+  kMaximum = kWaitingForNeighbor,
 };
 
 std::string_view to_string(ReasonCode code);

@@ -26,6 +26,7 @@ struct Submission {
   std::uint32_t keep_latest = 0;  // Of a push: see StalePushes. 0: it supersedes nothing.
   std::string token_name;
   std::optional<Sha256Digest> shard_sha256;  // Of a keyed ground request: the shard's content, if it exists.
+  std::uint32_t kept_file_count = 0;         // As in Manifest.
 };
 
 struct Abandonment {

@@ -31,6 +31,7 @@ class CustodyAgent final : private LinkClient {
   ClaimAuditor auditor{context, peers, router, ledger, claims};
   FlowTable flows{context, *link, router, ledger};
   RelayStatistics relays;
+  NeighborClient* neighbor_client = nullptr;  // An orbital node's role sets it.
 
  private:
   void handle_contact_state(NodeId peer, ContactState state) override;
@@ -58,6 +59,7 @@ class CustodyAgent final : private LinkClient {
   void handle_mismatch(NodeId peer, const std::optional<PeerMismatch>& mismatch) override {
     context.link_obstacles.set_mismatch(peer, mismatch);
   }
+  NeighborClient* get_neighbor_client() override { return neighbor_client; }
   void handle_pass_grants(const PassGrants& grants) override {
     context.link_obstacles.set_pass_grants(grants);
   }

@@ -82,6 +82,8 @@ struct CustodyEntry {
   std::optional<std::int32_t> requested_priority;
   bool is_admitted = false;  // On its orbital node: its deadline was on track in the last schedule.
   bool has_admitted_reservation = false;  // Of a pull: its storage stays reserved across restarts.
+  // Of a pull on its orbital node: how much of the payload or the file each other orbital node has supplied.
+  std::map<NodeId, std::uint64_t> neighbor_bytes;
 
   // Not stored.
   bool is_tentative = false;  // Its manifest is not yet durable, so no other node may learn of it.
@@ -120,7 +122,7 @@ struct CustodyEntry {
 
   OBT_FIELDS(id, orbital_node, direction, descriptor, manifest, peers, sections, idempotency_key,
              submission_index, is_abandonment_requested, requested_priority, payload_tag, is_admitted,
-             has_admitted_reservation)
+             has_admitted_reservation, neighbor_bytes)
 };
 
 // Reads a record of the custody table, of any version.

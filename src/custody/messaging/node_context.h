@@ -21,6 +21,10 @@ struct CustodyCounters {
   std::uint64_t corrupt_bytes = 0;
   std::uint64_t rejected_fragments = 0;
   std::uint64_t invalid_messages = 0;
+  // Of pulls, between orbital nodes.
+  std::uint64_t neighbor_received_bytes = 0;
+  std::uint64_t neighbor_sent_bytes = 0;
+  std::uint64_t neighbor_discarded_bytes = 0;  // They failed verification.
 };
 
 struct NodeContext : LinkEnvironment {

@@ -62,6 +62,8 @@ class PayloadReader {
   // The file that holds exactly the complete payload, for a hard link; nullopt if there is no such file.
   // The store never modifies a complete payload's file unless release_ranges() is called.
   virtual std::optional<Path> get_file_path() const = 0;
+  // If the payload is removed, its files stay readable until `time`. Call it on the loop's thread.
+  virtual void defer_removal(MonotonicTime /*time*/) {}
 };
 
 // The state of the disk below a CustodyStore. Call it on the loop's thread only.

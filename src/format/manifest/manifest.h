@@ -145,6 +145,9 @@ struct Manifest {
   std::string refusal_text;
   // Of a pull: it waits while it, its predecessors and its stream's files in the inbox exceed this. 0: never.
   std::uint64_t prefetch_bytes = 0;
+  std::map<NodeId, std::uint64_t> neighbor_bytes;  // Of a visible pull's request, as in CustodyEntry.
+  // Of a standby's pull: the inbox keeps this many of its stream's files that have such a count. 0: all.
+  std::uint32_t kept_file_count = 0;
   Bytes unknown_fields;
 
   const std::string& get_resolved_name() const {
@@ -157,7 +160,8 @@ struct Manifest {
              if_infeasible, priority, revision, state, sequence, signer, signature, signature_version, ticket,
              position, base, lineage, abandons_predecessors, offered_base, prefix_bytes, is_unknown_push,
              submitted_by, abandoned_by, is_superseded, accepts_encoded_restore, offered_base_origin,
-             priority_version, final_time, refusal_code, refusal_text, prefetch_bytes)
+             priority_version, final_time, refusal_code, refusal_text, prefetch_bytes, neighbor_bytes,
+             kept_file_count)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content,
                        deadline, if_infeasible, priority, revision, state, sequence, signer, signature)
 };

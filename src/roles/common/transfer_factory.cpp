@@ -33,7 +33,8 @@ Manifest TransferFactory::create_manifest(NodeId orbital_node, Direction directi
           .priority = submission.priority,
           .prefix_bytes = submission.prefix_bytes,
           .submitted_by = submission.token_name == kNodeTokenName ? "" : submission.token_name,
-          .prefetch_bytes = submission.prefetch_bytes};
+          .prefetch_bytes = submission.prefetch_bytes,
+          .kept_file_count = submission.kept_file_count};
 }
 
 Manifest TransferFactory::create_data_set_manifest(NodeId orbital_node, const Submission& submission,

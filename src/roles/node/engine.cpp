@@ -225,7 +225,10 @@ class NodeEngine final : public Engine {
                          {"evicted_bytes", counters.evicted_bytes},
                          {"corrupt_bytes", counters.corrupt_bytes},
                          {"rejected_fragments", counters.rejected_fragments},
-                         {"invalid_messages", counters.invalid_messages}},
+                         {"invalid_messages", counters.invalid_messages},
+                         {"neighbor_received_bytes", counters.neighbor_received_bytes},
+                         {"neighbor_sent_bytes", counters.neighbor_sent_bytes},
+                         {"neighbor_discarded_bytes", counters.neighbor_discarded_bytes}},
             .is_catching_up =
                 role_->is_catching_up() || (archive_monitor_ && !archive_monitor_->is_store_identified()),
             .lists_all_files = is_identified && gateway->get_publication().lists_all_files(),

@@ -40,6 +40,19 @@ class ThreadedLinkLayer final : public LinkLayer {
     calls_.front().add_callback([this, demand] { runners_.front().set_pass_demand(demand); });
   }
 
+  void set_announcement(Bytes announcement) override {
+    calls_.front().add_callback([this, announcement = std::move(announcement)] {
+      if (RelayShard* relay = runners_.front().find_relay_shard()) relay->set_announcement(announcement);
+    });
+  }
+
+  void send_neighbor_message(std::vector<NodeId> hops, Buffer message) override {
+    calls_.front().add_callback([this, hops = std::move(hops), message = std::move(message)] {
+      if (RelayShard* relay = runners_.front().find_relay_shard())
+        relay->send_neighbor_message(hops, message);
+    });
+  }
+
   void set_inhibited(bool is_inhibited) override { engine_.is_inhibited = is_inhibited; }
 
   std::uint64_t get_receive_window_bytes() const override { return receive_window_bytes_; }

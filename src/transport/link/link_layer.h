@@ -7,6 +7,7 @@
 #include "format/plan/contact_plan.h"
 #include "format/plan/crosslink_plan.h"
 #include "transport/link/link_threads.h"
+#include "transport/link/neighborhood.h"
 #include "transport/link/pass_sharing.h"
 #include "transport/link/peer_mismatch.h"
 
@@ -114,7 +115,8 @@ class LinkClient {
   virtual void handle_control_message(NodeId peer, ByteView message) = 0;
   virtual void handle_beacon_payload(NodeId peer, ByteView payload) = 0;
   virtual void handle_mismatch(NodeId /*peer*/, const std::optional<PeerMismatch>& /*mismatch*/) {}
-  // Both occur only in a fleet with crosslinks.
+  // These three are called only in a fleet with crosslinks.
+  virtual NeighborClient* get_neighbor_client() { return nullptr; }
   virtual void handle_pass_grants(const PassGrants& /*grants*/) {}
   virtual void handle_relay_report(const RelayReport& /*report*/) {}
   // While it is true, an orbital node of a large fleet searches faster for contacts that the plan lacks.
@@ -145,7 +147,10 @@ class ContactControl {
 class LinkLayer : public ContactControl {
  public:
   virtual void set_plan(SharedPlan plan) = 0;
-  // Both have an effect only on an orbital node of a fleet with crosslinks.
+  // These four have an effect only on an orbital node of a fleet with crosslinks.
+  virtual void set_announcement(Bytes announcement) = 0;  // See Neighbor.
+  // `hops` ends with the destination. Messages may be lost or reordered.
+  virtual void send_neighbor_message(std::vector<NodeId> hops, Buffer message) = 0;
   virtual void set_crosslink_plan(std::span<const Crosslink> crosslinks) = 0;
   virtual void set_pass_demand(const PassDemand& demand) = 0;
   // Takes effect at once: no further datagram is sent on a space link. The node still receives.

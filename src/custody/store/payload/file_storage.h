@@ -21,6 +21,8 @@ class FileStorage final : public PayloadStorage {
   std::uint64_t get_file_number() const { return files_.get_file_number(); }
   void set_complete(bool is_complete) { is_complete_ = is_complete; }  // Does not block.
   std::optional<Path> get_file_path() const override;
+  void defer_removal(MonotonicTime time) override { earliest_removal_time_ = time; }
+  MonotonicTime get_earliest_removal_time() const { return earliest_removal_time_; }
 
   // These two let new payloads share one directory sync, which write_fragments() otherwise makes itself. Call
   // the second after the first has returned true and the directory has been synced.
@@ -52,6 +54,7 @@ class FileStorage final : public PayloadStorage {
 
   const PayloadFiles files_;
   const bool is_new_;
+  MonotonicTime earliest_removal_time_ = MonotonicTime::min();
   std::atomic<bool> is_complete_ = false;
   mutable std::atomic<bool> is_exported_ = false;  // get_file_path() may have returned the path.
   std::mutex write_mutex_;     // Concurrent writers to one file would spin on its lock in the kernel.

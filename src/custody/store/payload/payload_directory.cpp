@@ -60,6 +60,8 @@ void PayloadDirectory::record_removal(std::uint64_t file_number) {
 
 void PayloadDirectory::remove_files(const std::shared_ptr<FileStorage>& storage,
                                     const std::function<void()>& completion) {
+  if (const MonotonicTime time = storage->get_earliest_removal_time(); time > loop_.get_time())
+    return loop_.schedule_callback(time, [=, this] { remove_files(storage, completion); });
   submit_file_removal(
       storage->get_file_number(), [storage] { storage->remove_files(); }, completion);
 }

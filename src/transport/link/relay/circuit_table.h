@@ -68,6 +68,9 @@ class CircuitTable {
       const CircuitId& id) const;                               // nullopt until the holder answers.
   std::map<NodeId, OwnPassShare> list_own_pass_shares() const;  // By station.
   Duration get_round_trip_time(NodeId neighbor) const;          // 0 if it is not in contact.
+  std::optional<BitRate> compute_unbooked_share(NodeId neighbor) const {
+    return crosslinks_.at(neighbor).outbound.compute_unbooked_share();
+  }
   bool has_pass(NodeId station) const { return passes_.contains(station); }
   bool has_claims() const { return has_claims_; }
   bool has_ending_claims() const { return has_ending_claims_; }

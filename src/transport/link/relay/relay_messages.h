@@ -2,6 +2,7 @@
 // closes.
 #pragma once
 
+#include "transport/link/neighborhood.h"
 #include "transport/link/pass_sharing.h"
 #include "transport/link/session/packet_format.h"
 
@@ -71,6 +72,7 @@ struct CircuitEnd {
   OBT_FIELDS(circuit, number)
 };
 
-using RelayMessage = std::variant<RouteList, CircuitRequest, CircuitGrant, CircuitEnd>;
+// The hops of an advertised Neighbor start with the sender.
+using RelayMessage = std::variant<RouteList, CircuitRequest, CircuitGrant, CircuitEnd, Neighbor>;
 
 }  // namespace obt

@@ -1,6 +1,8 @@
 #include "transport/link/relay/relay_shard.h"
 
 #include "transport/link/relay/crosslink_monitor.h"
+#include "transport/link/relay/message_forwarder.h"
+#include "transport/link/relay/neighbor_table.h"
 #include "transport/link/relay/pass_monitor.h"
 #include "transport/link/relay/route_table.h"
 #include "transport/link/relay/source_circuits.h"
@@ -43,6 +45,13 @@ class ForwardingShard final : public RelayShard, ShardClient, NeighborLinks {
   void set_pass_demand(const PassDemand& demand) override {
     demand_ = demand;
     schedule_update();
+  }
+
+  void set_announcement(Bytes announcement) override {
+    neighborhood_.set_own_announcement(std::move(announcement));
+  }
+  void send_neighbor_message(const std::vector<NodeId>& hops, const Buffer& message) override {
+    forwarder_.send_message(hops, message);
   }
 
   void request_contact(NodeId peer, MonotonicTime end_time) override {
@@ -114,17 +123,20 @@ class ForwardingShard final : public RelayShard, ShardClient, NeighborLinks {
     schedule_update();
     if (state == ContactState::kOpen) {
       advertised_routes_[neighbor].reset();
+      neighborhood_.add_crosslink(neighbor);
       return;
     }
+    neighborhood_.remove_crosslink(neighbor);
+    forwarder_.remove_crosslink(neighbor);
     advertised_routes_.erase(neighbor);
     routes_.remove_neighbor(neighbor);
     circuits_.remove_neighbor(neighbor);
   }
 
   void handle_control_message(NodeId neighbor, ByteView bytes) override {
-    schedule_update();
-    std::visit([&](const auto& message) { handle_message(neighbor, message); },
-               decode_tagged<RelayMessage>(bytes));
+    const auto message = decode_tagged<RelayMessage>(bytes);
+    if (!std::holds_alternative<Neighbor>(message)) schedule_update();
+    std::visit([&](const auto& alternative) { handle_message(neighbor, alternative); }, message);
   }
 
   void handle_message(NodeId neighbor, const RouteList& list) {
@@ -135,13 +147,20 @@ class ForwardingShard final : public RelayShard, ShardClient, NeighborLinks {
   }
   void handle_message(NodeId neighbor, const CircuitGrant& grant) { circuits_.handle_grant(neighbor, grant); }
   void handle_message(NodeId neighbor, const CircuitEnd& end) { circuits_.handle_end(neighbor, end); }
+  void handle_message(NodeId neighbor, const Neighbor& advertised) {
+    neighborhood_.handle_advertisement(neighbor, advertised);
+  }
 
-  // A crosslink carries no bundles.
-  std::optional<OutboundBundle> take_bundle(NodeId) override { return std::nullopt; }
+  // A crosslink's bundles are messages between neighbors, whose ends repeat what is lost.
+  std::optional<OutboundBundle> take_bundle(NodeId neighbor) override {
+    return forwarder_.take_bundle(neighbor);
+  }
+  void handle_bundle(NodeId neighbor, const Buffer& bundle) override {
+    forwarder_.handle_bundle(neighbor, bundle);
+  }
   void handle_bundle_outcome(NodeId, std::uint64_t, BundleOutcome) override {}
   void handle_partial_delivery(NodeId, std::uint64_t, const IntervalSet&) override {}
   void handle_blind_loss(NodeId, std::uint64_t) override {}
-  void handle_bundle(NodeId, const Buffer&) override {}
   void handle_partial_bundle(NodeId, const PartialBundle&) override {}
   void handle_beacon_payload(NodeId, ByteView) override {}
   void handle_status_change(NodeId) override {}
@@ -155,7 +174,9 @@ class ForwardingShard final : public RelayShard, ShardClient, NeighborLinks {
     for (const auto& [neighbor, routes] : advertised_routes_) {
       const PeerLink& link = *neighbors_.find_link(neighbor);
       const std::optional<PlannedWindow> window = link.build_expectation().window;
-      LinkObservation outbound{.packets = link.get_status().outbound_packets, .counts_all_packets = true};
+      LinkObservation outbound{.packets = link.get_status().outbound_packets,
+                               .counts_all_packets = true,
+                               .bundle_packet_bytes = link.get_data_packet_bytes()};
       if (window && window->plans_transmission(wall_time)) outbound.planned_rate = window->send_rate;
       const PathSample* sample = link.find_latest_sample();
       if (sample != nullptr) outbound.delay = sample->one_way_delay;
@@ -182,6 +203,16 @@ class ForwardingShard final : public RelayShard, ShardClient, NeighborLinks {
     }
   }
 
+  // A share also paces control messages, so a crosslink without bundles has none.
+  void limit_bundle_rates() {
+    for (const auto& [neighbor, routes] : advertised_routes_) {
+      PeerLink& link = *neighbors_.find_link(neighbor);
+      link.set_shares(
+          link.has_outstanding_bundles() ? circuits_.compute_unbooked_share(neighbor) : std::nullopt,
+          std::nullopt);
+    }
+  }
+
   void send_due_report() {
     if (environment_.loop.get_time() < next_report_time_) return;
     next_report_time_ = environment_.loop.get_time() + kRelayReportInterval;
@@ -198,6 +229,7 @@ class ForwardingShard final : public RelayShard, ShardClient, NeighborLinks {
     advertise_routes(passes);
     own_circuits_.update_circuits(routes_.get_routes(), demand_);
     circuits_.share_links(demand_);
+    limit_bundle_rates();
     // A relayed contact starts in a later callback, so the client has its grant first.
     const PassGrants grants = own_circuits_.apply_shares();
     if (std::exchange(grants_, grants) != grants) client_.handle_pass_grants(grants);
@@ -219,6 +251,8 @@ class ForwardingShard final : public RelayShard, ShardClient, NeighborLinks {
   std::map<NodeId, std::optional<std::vector<PassRoute>>> advertised_routes_;
   CircuitTable circuits_{environment_.self, environment_.loop, *this};
   SourceCircuits own_circuits_{circuits_, stations_};
+  NeighborTable neighborhood_{environment_.self, environment_.loop, *this, client_};
+  MessageForwarder forwarder_{neighbors_, client_};
   CrosslinkMonitor crosslink_monitor_{neighbors_};
   PassMonitor pass_monitor_{stations_.get_subflow(kPrimarySubflow)};
   MonotonicTime next_report_time_;

@@ -12,6 +12,8 @@ class RelayShard : public LinkShard {
  public:
   virtual void set_crosslink_windows(SharedWindows windows) = 0;
   virtual void set_pass_demand(const PassDemand& demand) = 0;
+  virtual void set_announcement(Bytes announcement) = 0;
+  virtual void send_neighbor_message(const std::vector<NodeId>& hops, const Buffer& message) = 0;
 };
 
 std::unique_ptr<RelayShard> create_relay_shard(const ShardEnvironment& environment, ShardClient& client);

@@ -31,6 +31,10 @@ constexpr double kLossAveragingPackets = 5000;
 constexpr double kAssumedLossFreePackets = 150;
 constexpr double kLowestDeliveredFraction = 0.5;
 
+// A contact sends up to 8% above its share, and must not cause a queue that the circuits would yield to.
+constexpr double kUnbookedShareFraction = 0.88;
+constexpr double kSmallestUnbookedFraction = 0.02;  // Of the capacity.
+
 constexpr double kUnderusedFraction = 0.8;
 constexpr int kRampUpPeriodCount = 3;  // A source needs this long to reach a new rate.
 constexpr double kNewOfferRatio = 1.5;
@@ -53,6 +57,7 @@ Duration SharedLink::get_packet_delay() const {
 
 void SharedLink::add_observation(const LinkObservation& observation) {
   const LinkObservation previous = std::exchange(observation_, observation);
+  period_bytes_ += observation.bundle_packet_bytes - previous.bundle_packet_bytes;
   if (observation.planned_rate != previous.planned_rate) {
     const double ratio = observation.planned_rate && previous.planned_rate ? peak_mbps_ / planned_mbps_ : 1;
     planned_mbps_ = observation.planned_rate.value_or(kUnlimitedShare).to_mbps();
@@ -169,6 +174,14 @@ double SharedLink::compute_offer(MonotonicTime arrival_time) const {
 
 void SharedLink::add_booking(double mbps, std::optional<MonotonicTime> end_time) {
   if (mbps > 0) bookings_.push_back({mbps, end_time.value_or(MonotonicTime::max())});
+}
+
+std::optional<BitRate> SharedLink::compute_unbooked_share() const {
+  if (!is_booked()) return std::nullopt;
+  double free_mbps = capacity_mbps_;
+  for (const Booking& booking : bookings_) free_mbps -= booking.mbps;
+  return BitRate::from_mbps(
+      std::max(kUnbookedShareFraction * free_mbps, kSmallestUnbookedFraction * capacity_mbps_));
 }
 
 double SharedLink::get_delivered_fraction() const {

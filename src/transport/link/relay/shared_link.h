@@ -9,10 +9,11 @@ namespace obt {
 // What the contact over a link knows of the direction in question.
 struct LinkObservation {
   std::optional<BitRate> planned_rate;
-  std::optional<Duration> delay;    // One way, plus a constant.
-  PacketCounts packets;             // Totals, as of the report that `delay` is from.
-  bool counts_all_packets = false;  // A pass's contact does not count those of other sources.
-  bool is_silent = false;           // The link has probably ended.
+  std::optional<Duration> delay;          // One way, plus a constant.
+  PacketCounts packets;                   // Totals, as of the report that `delay` is from.
+  bool counts_all_packets = false;        // A pass's contact does not count those of other sources.
+  bool is_silent = false;                 // The link has probably ended.
+  std::uint64_t bundle_packet_bytes = 0;  // A crosslink's total for messages between neighbors.
 };
 
 // The plan gives the capacity, and the link's queue corrects it. Rates are in Mbit/s.
@@ -28,6 +29,8 @@ class SharedLink {
   void add_waiting_circuit(MonotonicTime arrival_time);  // No later circuit gets an offer before it.
   void add_booking(double mbps, std::optional<MonotonicTime> end_time);
 
+  // What the circuits leave to messages between neighbors. nullopt is the whole link.
+  std::optional<BitRate> compute_unbooked_share() const;
   bool is_booked() const { return !bookings_.empty(); }
   bool has_queue() const { return has_queue_; }  // In the last period.
   double get_capacity_mbps() const { return capacity_mbps_; }

@@ -98,7 +98,8 @@ bool Connection::has_ended(MonotonicTime now) const {
 }
 
 void Connection::update_segment_sizes(MonotonicTime now) {
-  const std::size_t overhead_bytes = options_.header_bytes + kPacketOverheadBytes;
+  const std::size_t overhead_bytes =
+      options_.header_bytes + kPacketOverheadBytes + get_segment_prefix_bytes();
   const std::size_t mtu = path_.has_feedback ? get_mtu() : options_.blind_mtu;
   path_.maximum_segment_bytes = mtu - overhead_bytes;
   path_.preferred_segment_bytes =
@@ -173,10 +174,11 @@ bool Connection::handle_packet(MonotonicTime now, std::uint64_t packet_number, P
     receive_period_bytes_ += datagram_bytes + options_.header_bytes;
   }
   if (content.empty()) return true;
-  if (!options_.handle_relayed_segment) {
-    needs_poll_ |= layer_->handle_segment(now, content);
-  } else {
+  const std::size_t prefix_bytes = kind == PacketKind::kFrames ? 0 : get_segment_prefix_bytes();
+  if (prefix_bytes > 0 && content[0] != 0) {
     options_.handle_relayed_segment(content);
+  } else if (content.size() > prefix_bytes) {
+    needs_poll_ |= layer_->handle_segment(now, content.subspan(prefix_bytes));
   }
   return true;
 }
@@ -285,7 +287,7 @@ void Connection::send_frames(MonotonicTime now) {
     control_sender_.repeat_last_chunk(now + kControlRepetitionDelay);
 
   std::size_t size = write_frames(frames);
-  if (frames.report && size < content.size() && !options_.handle_relayed_segment)
+  if (frames.report && size < content.size())
     size += layer_->write_feedback_segment(now, content.subspan(size), true);
   send_feedback_packet(now, PacketKind::kFrames, size);
 }
@@ -359,13 +361,19 @@ void Connection::send_mtu_probes(MonotonicTime now) {
   }
 }
 
+// A relayed segment starts with the id of its source, which is not 0.
+MutableByteView Connection::prepare_segment_buffer(std::size_t capacity) {
+  const MutableByteView content = session_.get_content_buffer();
+  content[0] = 0;
+  return content.subspan(get_segment_prefix_bytes(), capacity);
+}
+
 void Connection::send_feedback_segments(MonotonicTime now) {
   const std::size_t capacity = std::max(path_.maximum_segment_bytes, kMinimumFeedbackCapacity);
   while (get_feedback_credit_time() <= now) {
-    const std::size_t size =
-        layer_->write_feedback_segment(now, session_.get_content_buffer().first(capacity), false);
+    const std::size_t size = layer_->write_feedback_segment(now, prepare_segment_buffer(capacity), false);
     if (size == 0) return;
-    send_feedback_packet(now, get_segment_kind(), size);
+    send_feedback_packet(now, get_segment_kind(), get_segment_prefix_bytes() + size);
   }
 }
 
@@ -376,9 +384,10 @@ void Connection::send_data_segments(MonotonicTime now) {
   if (is_muted_ || now < rate_controller_.get_backlog_end_time()) return;
   while (pacer_.has_credit()) {
     const std::size_t size =
-        layer_->write_data_segment(now, session_.get_content_buffer().first(path_.maximum_segment_bytes));
+        layer_->write_data_segment(now, prepare_segment_buffer(path_.maximum_segment_bytes));
     if (size == 0) return;
-    send_packet(now, get_segment_kind(), size);
+    send_packet(now, get_segment_kind(), get_segment_prefix_bytes() + size);
+    data_packet_bytes_ += size + kPacketOverheadBytes + options_.header_bytes;
     if (is_ground) schedule_.record_traffic(now);  // A report that follows the data reveals tail loss.
   }
   next_batch_time_ = pacer_.get_next_batch_time();

@@ -25,7 +25,7 @@ struct ConnectionOptions {
   double loss_fraction = 0;
   bool is_downlink = false;  // Of the direction in which this node sends.
   bool is_shared = false;    // Other contacts may fill the bottleneck.
-  // Set on a crosslink, whose segments are relayed datagrams and not parts of bundles.
+  // Set on a crosslink, whose segments are relayed datagrams unless they start with a zero byte.
   std::function<void(ByteView segment)> handle_relayed_segment;
 };
 
@@ -77,11 +77,14 @@ class Connection {
   }
   Duration get_report_interval() const { return path_.report_interval; }
   Duration get_minimum_round_trip_time() const { return path_.minimum_round_trip_time; }
+  std::uint64_t get_data_packet_bytes() const { return data_packet_bytes_; }  // Sent for bundles.
   std::size_t get_mtu() const { return mtu_.get_datagram_bytes() + options_.header_bytes; }
 
  private:
   static constexpr int kOverdueRequestCount = 4;
 
+  std::size_t get_segment_prefix_bytes() const { return options_.handle_relayed_segment ? 1 : 0; }
+  MutableByteView prepare_segment_buffer(std::size_t capacity);
   void handle_frames(MonotonicTime now, const LinkFrames& frames);
   void handle_report(MonotonicTime now, const PathReport& report);
   void update_path_estimate();
@@ -118,6 +121,7 @@ class Connection {
   LargestDatagramFilter largest_datagram_;
   MonotonicTime receive_period_start_;
   std::uint64_t receive_period_bytes_ = 0;
+  std::uint64_t data_packet_bytes_ = 0;
 
   PathEstimate path_;
   PathMonitor monitor_;

@@ -90,6 +90,9 @@ class PeerLink {
   Duration get_minimum_round_trip_time() const {
     return connection_ ? connection_->get_minimum_round_trip_time() : 0s;
   }
+  std::uint64_t get_data_packet_bytes() const {
+    return connection_ ? connection_->get_data_packet_bytes() : 0;
+  }
   void request_measurement();  // Makes the peer report at once.
   bool can_carry_relayed_contacts() const { return is_heard() && !relay_path_ && accepts_relayed_contacts_; }
   bool has_outstanding_bundles() const {

@@ -163,6 +163,19 @@ void ShardRunner::handle_relay_report(const RelayReport& report) {
   events_.add_callback([this, report] { engine_.client.handle_relay_report(report); });
 }
 
+void ShardRunner::handle_neighbor(const Neighbor& neighbor) {
+  deliver_data(neighbor.announcement.size(), [this, neighbor] {
+    if (NeighborClient* client = engine_.client.get_neighbor_client()) client->handle_neighbor(neighbor);
+  });
+}
+
+void ShardRunner::handle_neighbor_message(const std::vector<NodeId>& return_hops, const Buffer& message) {
+  deliver_data(message.size(), [=, this] {
+    if (NeighborClient* client = engine_.client.get_neighbor_client())
+      client->handle_neighbor_message(return_hops, message);
+  });
+}
+
 // Returns the answer to the previous call.
 bool ShardRunner::has_transfers() const {
   events_.add_callback([this] { engine_.has_transfers = engine_.client.has_transfers(); });

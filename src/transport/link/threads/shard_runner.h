@@ -21,12 +21,13 @@ struct EngineHandle {
   std::atomic<std::uint64_t> undelivered_bytes = 0;  // Received, and waiting for the engine's thread.
 };
 
-class ShardRunner final : private ShardClient {
+class ShardRunner final : private ShardClient, NeighborClient {
  public:
   ShardRunner(const LinkEnvironment& environment, std::size_t thread_index, EngineHandle& engine);
 
   // For the link thread. A call with the contact_number of a contact that has closed does nothing.
   LinkShard& get_shard() { return *shard_; }
+  RelayShard* find_relay_shard() { return relay_shard_; }
   void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size);
   void set_windows(const SharedWindows& windows);
   void set_crosslink_windows(const SharedWindows& windows);
@@ -51,6 +52,9 @@ class ShardRunner final : private ShardClient {
   void handle_beacon_payload(NodeId peer, ByteView payload) override;
   void handle_pass_grants(const PassGrants& grants) override;
   void handle_relay_report(const RelayReport& report) override;
+  NeighborClient* get_neighbor_client() override { return this; }
+  void handle_neighbor(const Neighbor& neighbor) override;
+  void handle_neighbor_message(const std::vector<NodeId>& return_hops, const Buffer& message) override;
   bool has_transfers() const override;
   bool is_overloaded() const override;
   void handle_status_change(NodeId peer) override;
