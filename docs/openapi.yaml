@@ -46,6 +46,13 @@ paths:
           in: query
           description: Abandon the stream's pushes that have not started, except this many of the newest, this one included.
           schema: {type: integer, minimum: 1}
+        - &group {name: group, in: query, schema: {type: string}, description: The name of a group (docs/groups.md).}
+        - {name: step, in: query, schema: {type: integer, format: int64}, description: Required with `group`.}
+        - {name: attempt, in: query, schema: {type: integer, format: int64, default: 0}}
+        - {name: run_id, in: query, schema: {type: string}, description: Required for several ranks.}
+        - {name: rank, in: query, schema: {type: integer, default: 0}}
+        - {name: rank_count, in: query, schema: {type: integer, default: 1}, description: Above 1 it excludes `keep_latest`.}
+        - {name: history_id, in: query, schema: {type: string}, description: Steps are ordered only within one history.}
       requestBody: {$ref: "#/components/requestBodies/Content"}
       responses: &submission_responses
         "200": &transfer {$ref: "#/components/responses/Transfer"}
@@ -250,7 +257,9 @@ paths:
       parameters:
         - $ref: "#/components/parameters/node_filter"
         - $ref: "#/components/parameters/stream_filter"
-        - {name: keep, in: query, schema: {type: integer, default: 1}, description: The newest files of each stream to keep.}
+        - *group
+        - &step {name: step, in: query, schema: {type: string, example: latest}, description: "`latest`, NUMBER or NUMBER@RUN_ID."}
+        - {name: keep, in: query, schema: {type: integer, default: 1}, description: "The newest files of each stream, and complete steps of each group, to keep."}
         - {name: older_than, in: query, schema: {type: string, example: 30d}, description: It needs a unit.}
         - {name: vanished, in: query, schema: {type: boolean}, description: Record the files that the store lacks as deleted.}
         - {name: dry_run, in: query, schema: {type: boolean}}
@@ -261,24 +270,50 @@ paths:
             not count toward `keep`; `damaged_files` has the `id`, `path` and `reason` of the first 10,000. An archive node may hash a kept file
             of each stream before it deletes from it, and stops if the client disconnects, so set no short timeout.
         default: *error
+  /v1/groups:
+    get:
+      summary: The steps of a group after a read of all logs, on an archive node. Without `group`, the newest steps of each.
+      parameters:
+        - *group
+        - *step
+        - {name: usable, in: query, schema: {type: boolean}, description: "Answer 404 with the cause unless `step` selects a whole checkpoint."}
+        - {name: limit, in: query, schema: {type: integer, default: 1000}, description: The newest steps; 0 for all.}
+      responses: &step_responses
+        "200":
+          description: The `files` of a selected complete step are one for each rank, in order.
+          content:
+            application/json:
+              schema:
+                properties:
+                  truncated: {type: boolean}
+                  steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
+                  files: {type: array, items: {$ref: "#/components/schemas/Transfer"}}
+        default: *error
+  /v1/groups/delete:
+    post:
+      summary: Delete the members of the selected step.
+      parameters: [*group, *step]
+      responses: *step_responses
   /v1/retention:
     get:
       summary: The archive's standing retention rules.
-      responses: {"200": {description: "`rules`, each with `node` and `stream` (null for all), `keep`, `older_than_s` and `is_suspended`."}, default: *error}
+      responses: {"200": {description: "`rules`, each with `node` and `stream` (null for all), `group`, `keep`, `older_than_s` and `is_suspended`."}, default: *error}
     post:
       summary: Create or replace the rule of these streams. It needs `keep`, `older_than` or both, as in /v1/prune.
       parameters:
         - $ref: "#/components/parameters/node_filter"
         - $ref: "#/components/parameters/stream_filter"
+        - *group
         - {name: keep, in: query, schema: {type: integer, default: 1}}
         - {name: older_than, in: query, schema: {type: string, example: 30d}}
       responses: {"200": {description: The rule.}, default: *error}
   /v1/retention/remove:
     post:
-      summary: Remove the rule that has exactly this `node` and `stream`.
+      summary: Remove the rule that has exactly this `node` and `stream`, or this `group`.
       parameters:
         - $ref: "#/components/parameters/node_filter"
         - $ref: "#/components/parameters/stream_filter"
+        - *group
       responses: {"200": {description: The removed rule.}, default: *error}
   /v1/archive/accept:
     post:
@@ -485,8 +520,25 @@ components:
         truncated: {type: boolean, description: Older matches exist.}
         next_before: {type: string, nullable: true}
         expired_count: {type: integer, description: Always 0.}
+    Step:
+      description: "`group_steps` of /v1/status has the newest ones of each recent group."
+      properties:
+        name: {type: string, description: The group.}
+        step: {type: integer, format: int64}
+        attempt: {type: integer, format: int64}
+        run_id: {type: string}
+        history_id: {type: string}
+        rank_count: {type: integer}
+        path: {type: string, description: It selects this run's step.}
+        state: {type: string, enum: [complete, incomplete, conflict]}
+        size_bytes: {type: integer, format: int64}
+        awaited_ranks: {type: array, items: {type: integer}}
+        conflicting_ranks: {type: array, items: {type: integer}}
     Transfer:
       properties:
+        group: {type: object, description: "Of a member, and of its pull by a path below groups/: `name`, `step`, `attempt`, `run_id`, `history_id`, `rank` and `rank_count`."}
+        group_step: {$ref: "#/components/schemas/Step"}
+        completed_step: {type: string, description: "Only in the event of the member that completes a step: that step's path."}
         id: {type: string}
         node: {type: string, description: The orbital node.}
         direction: {type: string, enum: [push, pull]}

@@ -43,6 +43,7 @@ void authorize_request(const ApiCall& call, std::string_view route_path) {
                                      to_string(token.role), operation, to_string(required_role)));
   }
   if (!token.is_restricted()) return;
+  if (call.query.contains("group")) check_prefix(token, "group", call.query.at("group"));
   if (!call.id_text.empty()) {
     if (!token.covers_stream(call.get_transfer().stream))
       throw make_prefix_error(token, "the stream of transfer " + call.id_text);
@@ -52,15 +53,21 @@ void authorize_request(const ApiCall& call, std::string_view route_path) {
     const std::string name = get_parameter(call.query, call.query.contains("name") ? "name" : "prefix");
     if (name.empty()) throw make_prefix_error(token, "all shards: select shards/PREFIX/");
     check_prefix(token, "shard", name);
-  } else if (required_role != TokenRole::kRead && route_path != "/v1/batches") {
+  } else if (required_role != TokenRole::kRead && route_path != "/v1/batches" &&
+             !call.query.contains("group")) {
     throw make_prefix_error(token, operation + " without a stream");
   }
 }
 
+void authorize_stream(const ApiToken& token, const std::string& stream) {
+  check_prefix(token, "stream", stream);
+}
+
 void authorize_submission(const ApiToken& token, Direction direction, const Submission& submission) {
-  check_prefix(token, "stream", submission.stream);
+  authorize_stream(token, submission.stream);
+  if (submission.group_member) check_prefix(token, "group", submission.group_member->group);
   if (direction != Direction::kPull) return;
-  check_prefix(token, parse_restore_path(submission.name) ? "stream" : "shard",
+  check_prefix(token, parse_restore_request(submission.name) ? "stream" : "shard",
                get_access_name(submission.name));
 }
 

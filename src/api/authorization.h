@@ -14,6 +14,7 @@ class ForbiddenError : public Error {
 // These throw ForbiddenError.
 // route_path has "{id}" in place of a transfer id. Handlers that list transfers also filter them.
 void authorize_request(const ApiCall& call, std::string_view route_path);
+void authorize_stream(const ApiToken& token, const std::string& stream);
 void authorize_submission(const ApiToken& token, Direction direction, const Submission& submission);
 
 }  // namespace obt

@@ -94,8 +94,7 @@ struct ReplyList : std::enable_shared_from_this<ReplyList> {
 
 BatchItem parse_item(const ApiCall& call, QueryParameters parameters) {
   std::erase_if(parameters, [](const auto& parameter) { return parameter.second.empty(); });
-  check_parameter_names(parameters, list_submission_parameters({"direction", "directory", "content",
-                                                                "keep_latest", "node", "prefix"}));
+  check_parameter_names(parameters, list_push_parameters({"direction", "content", "node", "prefix"}));
   const auto direction = parse_parameter(parameters, "direction", parse_enum<Direction, kDirectionNames>);
   BatchItem item{.submission = read_submission(call, parameters, direction)};
   validate_stream_name(item.submission.stream);

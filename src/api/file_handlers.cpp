@@ -308,6 +308,12 @@ HttpResponse prune_files(const ApiCall& call) {
   if ((call.query.contains("keep") || call.query.contains("older_than")) == selects_vanished)
     throw Error(ErrorCode::kInvalidArgument,
                 "a retention rule needs keep, older_than or both; or vanished alone");
+  const std::string group = get_parameter(call.query, "group");
+  const auto step =
+      call.query.contains("step") ? std::optional(parse_step_parameter(call.query)) : std::nullopt;
+  if (group.empty() ? step.has_value() : selects_vanished || call.node.get_self().role != Role::kArchive)
+    throw Error(ErrorCode::kInvalidArgument,
+                "step needs group, which needs an archive node and excludes vanished");
   RetentionRule rule;
   rule.kept_count = get_integer_parameter(call.query, "keep", rule.kept_count);
   if (call.query.contains("older_than"))
@@ -356,11 +362,15 @@ HttpResponse prune_files(const ApiCall& call) {
                                    .report_damage = report_damage,
                                    .thread_count = kRetentionThreadCount};
     const bool was_catalog_full = !can_write_catalog(call.node.get_catalog());
-    visit_expired_files(published_files, query, rule, delete_batch, options);
+    const auto delete_expired_files = [&] {
+      group.empty() ? visit_expired_files(published_files, query, rule, delete_batch, options)
+                    : visit_expired_members(published_files, group, step, query, rule, delete_batch, options);
+    };
+    delete_expired_files();
     if (was_catalog_full && file_count > 0 && !is_dry_run) {  // It now has the space for its newest files.
       damaged_files.clear();
       damaged_count = 0;
-      visit_expired_files(published_files, query, rule, delete_batch, options);
+      delete_expired_files();
     }
   }
   deletion_error.throw_if_set();

@@ -106,6 +106,14 @@ HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& fi
 HttpResponse prune_files(const ApiCall& call);
 HttpResponse accept_store(const ApiCall& call);
 
+// group_handlers.cpp
+HttpResponse list_group_steps(const ApiCall& call);
+HttpResponse delete_group_step(const ApiCall& call);
+// These two read only the catalog. Each group that has recent members has its newest complete step, and the
+// unusable steps after it.
+Json describe_recent_steps(const ApiCall& call);
+Json describe_member_step(const ApiCall& call, const TransferStatus& push);  // Null if there is none.
+
 // retention_handlers.cpp
 HttpResponse list_retention_policies(const ApiCall& call);
 HttpResponse set_retention_policy(const ApiCall& call);

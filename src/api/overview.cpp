@@ -54,8 +54,8 @@ std::string_view describe_failure_remedy(const TransferStatus& status) {
   if (status.direction == Direction::kPush)
     return status.content ? "Push the same file again, or"
                           : "No other push can replace one without a manifest, so";
-  return parse_restore_path(status.name) ? "Pull a file that `obt ls` lists, and"
-                                         : "Put the same file again, or";
+  return parse_restore_request(status.name) ? "Pull a file that `obt ls` lists, and"
+                                            : "Put the same file again, or";
 }
 
 void find_transfer_problems(Overview& overview, const PendingDigest& digest) {

@@ -10,6 +10,8 @@ namespace obt {
 namespace {
 
 constexpr std::array<std::string_view, 2> kBooleanNames = {"false", "true"};
+constexpr std::array<std::string_view, 7> kMemberParameterNames = {
+    "group", "step", "attempt", "run_id", "rank", "rank_count", "history_id"};
 
 }  // namespace
 
@@ -49,6 +51,34 @@ std::set<TransferState> parse_states(const std::string& text) {
   return states;
 }
 
+StepSelector parse_step_parameter(const QueryParameters& query) {
+  const std::string text = get_required_parameter(query, "step");
+  if (std::optional<StepSelector> selector = parse_step_selector(text)) return *std::move(selector);
+  throw Error(ErrorCode::kInvalidArgument, "step='{}' must be latest, NUMBER or NUMBER@RUN_ID", text);
+}
+
+std::optional<GroupMember> parse_group_member(QueryParameters query) {
+  std::erase_if(query, [](const auto& parameter) {
+    return parameter.second.empty() || std::ranges::count(kMemberParameterNames, parameter.first) == 0;
+  });
+  if (query.empty()) return std::nullopt;
+  GroupMember member{.group = get_required_parameter(query, "group"),
+                     .step = parse_parameter(query, "step", parse_integer<std::uint64_t>),
+                     .attempt = get_integer_parameter<std::uint64_t>(query, "attempt", 0),
+                     .run_id = get_parameter(query, "run_id"),
+                     .rank = get_integer_parameter<std::uint32_t>(query, "rank", 0),
+                     .rank_count = get_integer_parameter<std::uint32_t>(query, "rank_count", 1),
+                     .history_id = get_parameter(query, "history_id")};
+  validate_group_member(member);
+  return member;
+}
+
+std::vector<std::string_view> list_push_parameters(std::vector<std::string_view> additional_names) {
+  additional_names.insert(additional_names.end(), {"directory", "keep_latest"});
+  std::ranges::copy(kMemberParameterNames, std::back_inserter(additional_names));
+  return list_submission_parameters(std::move(additional_names));
+}
+
 std::vector<std::string_view> list_submission_parameters(std::vector<std::string_view> additional_names) {
   additional_names.insert(additional_names.begin(),
                           {"stream", "name", "deadline", "if_infeasible", "priority", "idempotency_key"});
@@ -56,16 +86,27 @@ std::vector<std::string_view> list_submission_parameters(std::vector<std::string
 }
 
 QueryParameters format_submission(const Submission& submission) {
-  return {{"stream", submission.stream},
-          {"name", submission.name},
-          {"prefix", submission.name.substr(0, submission.prefix_bytes)},
-          {"directory", submission.is_directory ? "true" : ""},
-          {"deadline", submission.deadline ? format_time(*submission.deadline) : ""},
-          {"if_infeasible",
-           std::string(kInfeasiblePolicyNames.at(static_cast<std::size_t>(submission.if_infeasible)))},
-          {"priority", std::to_string(submission.priority)},
-          {"keep_latest", submission.keep_latest > 0 ? std::to_string(submission.keep_latest) : ""},
-          {"idempotency_key", submission.idempotency_key}};
+  QueryParameters query{
+      {"stream", submission.stream},
+      {"name", submission.name},
+      {"prefix", submission.name.substr(0, submission.prefix_bytes)},
+      {"directory", submission.is_directory ? "true" : ""},
+      {"deadline", submission.deadline ? format_time(*submission.deadline) : ""},
+      {"if_infeasible",
+       std::string(kInfeasiblePolicyNames.at(static_cast<std::size_t>(submission.if_infeasible)))},
+      {"priority", std::to_string(submission.priority)},
+      {"keep_latest", submission.keep_latest > 0 ? std::to_string(submission.keep_latest) : ""},
+      {"idempotency_key", submission.idempotency_key}};
+  if (const std::optional<GroupMember>& member = submission.group_member) {
+    query.insert({{"group", member->group},
+                  {"step", std::to_string(member->step)},
+                  {"attempt", std::to_string(member->attempt)},
+                  {"run_id", member->run_id},
+                  {"rank", std::to_string(member->rank)},
+                  {"rank_count", std::to_string(member->rank_count)},
+                  {"history_id", member->history_id}});
+  }
+  return query;
 }
 
 Submission parse_submission(const QueryParameters& query) {
@@ -78,6 +119,8 @@ Submission parse_submission(const QueryParameters& query) {
   submission.keep_latest = get_integer_parameter<std::uint32_t>(query, "keep_latest", 0);
   if (submission.keep_latest == 0 && query.contains("keep_latest"))
     throw Error(ErrorCode::kInvalidArgument, "keep_latest=0 is invalid: the new push counts as 1");
+  submission.group_member = parse_group_member(query);
+  reject_keep_latest(submission.group_member, submission.keep_latest);
   if (const std::string prefix = get_parameter(query, "prefix"); !prefix.empty()) {
     if (!prefix.ends_with('/') || !submission.name.starts_with(prefix) ||
         parse_restore_path(submission.name)) {

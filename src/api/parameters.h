@@ -37,6 +37,11 @@ Integer get_integer_parameter(const QueryParameters& query, const std::string& n
 
 std::set<TransferState> parse_states(const std::string& text);  // Names separated by commas.
 
+StepSelector parse_step_parameter(const QueryParameters& query);
+
+// Returns nullopt if no parameter of a member has a value.
+std::optional<GroupMember> parse_group_member(QueryParameters query);
+std::vector<std::string_view> list_push_parameters(std::vector<std::string_view> additional_names = {});
 std::vector<std::string_view> list_submission_parameters(std::vector<std::string_view> additional_names);
 // size_bytes is not a parameter: it is the request's Content-Length.
 QueryParameters format_submission(const Submission& submission);

@@ -19,6 +19,7 @@ Json describe_retention_policy(const RetentionPolicies& policies, const Retentio
                                const RetentionPolicy& policy) {
   return {{"node", scope.node_name.empty() ? Json() : Json(scope.node_name)},
           {"stream", scope.stream.empty() ? Json() : Json(scope.stream)},
+          {"group", scope.group.empty() ? Json() : Json(scope.group)},
           {"keep", policy.kept_count},
           {"older_than_s", policy.minimum_age ? Json(to_seconds(*policy.minimum_age)) : Json()},
           {"is_suspended", policies.is_suspended(policy)}};
@@ -26,6 +27,12 @@ Json describe_retention_policy(const RetentionPolicies& policies, const Retentio
 
 RetentionScope parse_retention_scope(const ApiCall& call) {
   reject_empty_parameter(call.request.target);
+  if (call.query.contains("group")) {
+    if (call.query.contains("node") || call.query.contains("stream"))
+      throw Error(ErrorCode::kInvalidArgument, "a rule for a group takes neither node nor stream");
+    validate_group_name(call.query.at("group"));
+    return {.group = call.query.at("group")};
+  }
   const CatalogQuery query = call.get_page_query();
   if (!query.stream.empty()) validate_stream_name(query.stream);
   return {
@@ -35,10 +42,11 @@ RetentionScope parse_retention_scope(const ApiCall& call) {
 
 // The rule's node may have left the fleet, so the rules supply the spelling of its name.
 RetentionScope resolve_removed_scope(const ApiCall& call, const RetentionPolicies& policies) {
+  if (call.query.contains("group")) return parse_retention_scope(call);
   RetentionScope scope{get_parameter(call.query, "node"), get_parameter(call.query, "stream")};
   std::vector<std::string> spellings;
   for (const auto& [other_scope, policy] : policies.get_policies()) {
-    if (other_scope.stream == scope.stream &&
+    if (other_scope.group.empty() && other_scope.stream == scope.stream &&
         to_lower_case(other_scope.node_name) == to_lower_case(scope.node_name))
       spellings.push_back(other_scope.node_name);
   }
@@ -55,7 +63,8 @@ HttpResponse list_retention_policies(const ApiCall& call) {
   policies.read_new_records();
   Json rules = Json::array();
   for (const auto& [scope, policy] : policies.get_policies()) {
-    if (scope.stream.empty() || call.token.covers_stream(scope.stream))
+    const std::string& name = scope.group.empty() ? scope.stream : scope.group;
+    if (name.empty() || call.token.covers_stream(name))
       rules.push_back(describe_retention_policy(policies, scope, policy));
   }
   return make_json_response({{"rules", std::move(rules)}});

@@ -100,6 +100,9 @@ HttpResponse put_shard(const ApiCall& call) {
   if (upload.object.starts_with(kRestorePrefix))
     throw Error(ErrorCode::kInvalidArgument, "name='{}' is invalid: names below {} are reserved for restores",
                 upload.object, kRestorePrefix);
+  if (parse_restore_request(upload.object))
+    throw Error(ErrorCode::kInvalidArgument, "name='{}' is invalid: groups/GROUP/STEP/RANK names a restore",
+                upload.object);
   if (call.request.body_bytes > kMaximumPayloadBytes) {
     throw Error(ErrorCode::kInvalidArgument, "size_bytes={} exceeds the limit of {} bytes for a shard",
                 *call.request.body_bytes, kMaximumPayloadBytes);

@@ -126,7 +126,10 @@ HttpResponse list_transfers(const ApiCall& call) {
                                      {"evictable_bytes", summary.evictable_bytes}});
   document.add_field("counts", describe_state_counts(overview.counts));
   document.add_field("problems", describe_problems(overview.problems, overview.get_node_name));
-  if (!call.query.contains("before")) document.add_field("nodes", describe_node_states(overview));
+  if (!call.query.contains("before")) {
+    document.add_field("nodes", describe_node_states(overview));
+    document.add_field("group_steps", describe_recent_steps(call));
+  }
   return make_listing_response(
       std::move(document), "transfers", std::move(page.statuses),
       [overview = std::move(overview), token = call.token](const TransferStatus& status) {
@@ -151,8 +154,10 @@ HttpResponse show_transfer(const ApiCall& call) {
   }
   const FleetView fleet = collect_fleet_view(call);
   if (fleet.snapshot.store_error.empty()) mark_vanished_file(call, statuses.front());
+  const Json step = describe_member_step(call, statuses.front());
   JsonWriter transfer =
       describe_current_transfer(std::move(statuses.front()), fleet, call.token, CustodianDetail::kRanges);
+  if (!step.is_null()) transfer.add_field("group_step", step);
   transfer.add_field("time", fleet.snapshot.time);
   return make_json_response(transfer);
 }
@@ -178,6 +183,8 @@ HttpResponse list_events(const ApiCall& call) {
     if (!call.token.covers_stream(event.status.stream)) continue;
     entries.emplace_back(describe_transfer(event.status, call.get_name_lookup(), call.token))
         .add_field("cursor", event.cursor);
+    if (event.completes_step)
+      entries.back().add_field("completed_step", format_step_path(*find_group_member(event.status)));
   }
   JsonWriter document;
   document.add_field("cursor", events.empty() ? after_cursor : events.back().cursor);

@@ -99,13 +99,17 @@ void prepare_pull(const ApiCall& call, Submission& submission, NodeId destinatio
   const bool is_gateway = call.node.get_self().role == Role::kArchive;
   const std::optional<TransferStatus> pull = find_repeated_pull(call, submission, destination);
   if (pull) check_same_submission(*pull, Direction::kPull, submission);
+  const std::optional<RestorePath> path = parse_restore_request(submission.name);
+  // Release 0.4.0 stored shards with a rank's path.
+  if (path && path->step_rank && is_gateway && !pull && is_unknown_push(call, *path) &&
+      !find_shard_digest(call, submission.name))
+    throw Error(ErrorCode::kNotFound, "{}", explain_unknown_push(submission.name));
   if (!submission.name.starts_with(kRestorePrefix)) {
     if (is_gateway && !submission.idempotency_key.empty())
       submission.shard_sha256 = find_shard_digest(call, submission.name);
     return;
   }
   if (pull) return;
-  const std::optional<RestorePath> path = parse_restore_path(submission.name);
   // Earlier releases stored shards below kRestorePrefix.
   if (path ? is_gateway && is_unknown_push(call, *path)
            : !is_gateway || !call.node.get_archive().find_shard(submission.name))
@@ -117,6 +121,8 @@ Submission read_submission(const ApiCall& call, const QueryParameters& parameter
   authorize_submission(call.token, direction, submission);
   if (direction == Direction::kPull && submission.keep_latest > 0)
     throw Error(ErrorCode::kInvalidArgument, "keep_latest applies only to pushes");
+  if (direction == Direction::kPull && submission.group_member)
+    throw Error(ErrorCode::kInvalidArgument, "group applies only to pushes: pull groups/GROUP/STEP/RANK");
   submission.token_name = call.token.name;
   submission.stream_prefixes = call.token.stream_prefixes;
   if (!submission.idempotency_key.empty() && call.node.get_self().role != Role::kArchive) {
@@ -162,6 +168,8 @@ void check_push_reply(const TransferStatus& status, const Submission& submission
                       const std::optional<Sha256Digest>& sha256) {
   if (status.state == TransferState::kRefused) return;
   check_same_submission(status, Direction::kPush, submission);
+  if (submission.group_member != status.content->group_member)
+    throw_key_conflict(submission, status, "group, step or rank");
   if (submission.size_bytes && submission.size_bytes != status.content->size_bytes)
     throw_key_conflict(submission, status, "content size");
   if (sha256 && sha256 != status.content->sha256) throw_key_conflict(submission, status, "content");

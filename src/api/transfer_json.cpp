@@ -29,6 +29,12 @@ Json describe_state_counts(CatalogCounts counts) {
   return document;
 }
 
+Json describe_group_member(const GroupMember& member) {
+  return {{"name", member.group},           {"step", member.step}, {"attempt", member.attempt},
+          {"run_id", member.run_id},        {"rank", member.rank}, {"rank_count", member.rank_count},
+          {"history_id", member.history_id}};
+}
+
 JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup& get_node_name,
                              const ApiToken& token, CustodianDetail detail) {
   JsonWriter transfer;
@@ -40,6 +46,8 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
   transfer.add_field("stream", status.stream);
   transfer.add_field("name", status.name);
   if (status.prefix_bytes > 0) transfer.add_field("prefix", status.name.substr(0, status.prefix_bytes));
+  if (content && content->group_member)
+    transfer.add_field("group", describe_group_member(*content->group_member));
   transfer.add_field("size_bytes", content ? std::optional(content->size_bytes) : std::nullopt);
   const bool has_sha256 =
       content && content->sha256 != Content().sha256;  // A refusal can precede the upload.

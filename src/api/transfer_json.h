@@ -13,6 +13,7 @@ inline constexpr std::array<std::string_view, 4> kDeadlineStatusNames = {"none",
                                                                          "late"};
 
 Json describe_state_counts(CatalogCounts counts);
+Json describe_group_member(const GroupMember& member);
 
 enum class CustodianDetail { kByteCounts, kRanges };
 JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup& get_node_name,

@@ -49,7 +49,8 @@ def test_most_specific_rule_decides_and_survives_a_new_disk(cluster):
 
     rules = list_rules(cluster)
     assert rules[-1] == {
-        "node": "sat-01", "stream": "c", "keep": 1, "older_than_s": 30 * 86400, "is_suspended": False,
+        "node": "sat-01", "stream": "c", "group": None, "keep": 1, "older_than_s": 30 * 86400,
+        "is_suspended": False,
     }  # fmt: skip
     cluster.wipe_node("archive-1")
     cluster.start_nodes("archive-1")

@@ -1,5 +1,6 @@
 #include "archive/files/file_retention.h"
 
+#include <climits>
 #include <deque>
 #include <semaphore>
 
@@ -34,11 +35,66 @@ void visit_surplus_files(const PublishedFiles& files, const RetentionTask& task,
   files.visit_indexed_files(
       task.stream, Catalog::Freshness::kAny, [&](const std::vector<TransferStatus>& batch) {
         return std::ranges::all_of(batch, [&](const TransferStatus& file) {
+          if (find_group_member(file) != nullptr) return true;
           const bool should_continue = newer_count < task.rule.kept_count || visitor(file, newer_count);
           if (!file.is_order_unproven) ++newer_count;
           return should_continue;
         });
       });
+}
+
+struct SurplusMember {
+  const TransferStatus* file = nullptr;
+  RetentionRule rule;
+};
+// Gets the members of `step` that enough newer steps precede, and the number of those that count.
+using SurplusVisitor = std::function<bool(const GroupStep& step, std::span<const SurplusMember> members,
+                                          std::uint64_t kept_count)>;
+
+// Visits the steps from the newest while `visitor` returns true. A complete step counts if should_count()
+// returns true, and tied runs count once. No member is surplus before one step counts.
+void visit_surplus_members(const PublishedFiles& files, const GroupRetention& group,
+                           const std::function<bool(const GroupStep&)>& should_count,
+                           const SurplusVisitor& visitor) {
+  std::uint64_t kept_count = 0;
+  // From the first step that counts. An unusable step expires by this count too, because its other members
+  // may have expired under a rule that keeps fewer steps.
+  std::uint64_t position_count = 0;
+  files.visit_group_steps(group.history, std::nullopt, [&](const std::vector<GroupStep>& steps) {
+    bool has_kept_step = false;
+    for (const GroupStep& step : steps) {
+      const bool is_complete = step.get_state() == StepState::kComplete;
+      std::vector<SurplusMember> members;
+      for (const TransferStatus& member : step.members) {
+        const std::optional<RetentionRule> rule = kept_count > 0 ? group.find_rule(member) : std::nullopt;
+        if (rule && (is_complete ? kept_count : position_count) >= rule->kept_count)
+          members.push_back({&member, *rule});
+      }
+      if (!visitor(step, members, kept_count)) return false;
+      has_kept_step = has_kept_step || (is_complete && should_count(step));
+    }
+    if (has_kept_step) ++kept_count;
+    if (kept_count > 0) ++position_count;
+    return true;
+  });
+}
+
+bool count_any_step(const GroupStep&) { return true; }
+
+void append_group_tasks(const PublishedFiles& files, const GroupQuery& groups,
+                        const decltype(GroupRetention::find_rule)& find_rule,
+                        std::vector<RetentionTask>& tasks) {
+  try {
+    files.read_all_logs();
+  } catch (const Error& error) {  // It must free a full disk, and an outdated catalog only keeps more files.
+    if (error.get_code() != ErrorCode::kStorageExhausted) throw;
+  }
+  for (GroupHistory& history : files.list_groups(groups).histories)
+    tasks.push_back({.group = GroupRetention{std::move(history), find_rule}});
+}
+
+bool matches_member(const TransferStatus& member, const CatalogQuery& query) {
+  return matches_node_spelling(member, query.node_name) && query.matches_stream(member.stream);
 }
 
 // It accepts an outdated catalog. Unknown publications only keep more files, and confirm_kept_files() finds
@@ -71,15 +127,17 @@ class RetentionScan {
     bool is_complete() const { return keys.size() >= required_count; }
   };
 
-  struct ExpiredGroup {
+  struct ExpiredFiles {
     const RetentionTask* task = nullptr;
     std::set<TransferId> kept_ids;
     std::vector<TransferStatus> files;
+    std::vector<GroupStep> kept_steps;
   };
 
   void run_task(const RetentionTask& task) {
     if (has_failed_) return;
     try {
+      if (task.group) return run_group_task(task);
       std::uint64_t kept_count = task.rule.kept_count;
       bool has_expired_file = false;
       visit_surplus_files(files_, task, [&](const TransferStatus& file, std::uint64_t newer_count) {
@@ -93,6 +151,83 @@ class RetentionScan {
       // A store can fail each request for one damaged object like an outage.
       record_error(error, /*is_fatal=*/error.get_code() != ErrorCode::kUnavailable);
     }
+  }
+
+  void run_group_task(const RetentionTask& task) {
+    std::uint64_t first_kept_count = 0;  // Before the newest member that expires.
+    std::uint64_t required_count = 0;
+    visit_surplus_members(
+        files_, *task.group, count_any_step,
+        [&](const GroupStep& step, std::span<const SurplusMember> members, std::uint64_t kept_count) {
+          for (const SurplusMember& member : select_deletable_members(step, members)) {
+            if (first_kept_count == 0) first_kept_count = kept_count;
+            required_count = std::max(required_count, std::min(member.rule.kept_count, kept_count));
+          }
+          return true;
+        });
+    if (first_kept_count == 0) return;
+    // If a second step stays anyway, neither has to be hashed.
+    first_kept_count = std::min<std::uint64_t>(first_kept_count, 2);
+    select_expired_members(task, {first_kept_count}, std::max(required_count, first_kept_count));
+  }
+
+  // A restore needs every rank. A conflict must not seem to be resolved by the deletion of one of its files.
+  std::vector<SurplusMember> select_deletable_members(const GroupStep& step,
+                                                      std::span<const SurplusMember> members) const {
+    std::vector<SurplusMember> deletable_members;
+    for (const SurplusMember& member : members) {
+      if (is_deletable(*member.file, member.rule)) deletable_members.push_back(member);
+    }
+    const auto is_read_by_pull = [this](const TransferStatus& file) {
+      return is_pulled(file, pulled_files_);
+    };
+    if (std::ranges::any_of(step.members, is_read_by_pull) ||
+        (deletable_members.size() < step.members.size() && step.get_state() == StepState::kConflict))
+      return {};
+    return deletable_members;
+  }
+
+  void select_expired_members(const RetentionTask& task, KeptFiles kept_files, std::uint64_t required_count) {
+    ExpiredFiles expired{&task};
+    bool keeps_link = false;
+    const auto should_count = [&](const GroupStep& step) {
+      if (expired.kept_steps.size() >= required_count) return false;
+      std::optional<GroupStep> intact_step = check_kept_step(step, kept_files);
+      if (!intact_step) return false;
+      expired.kept_steps.push_back(*std::move(intact_step));
+      return true;
+    };
+    const auto expire_members = [&](const GroupStep& step, std::span<const SurplusMember> members,
+                                    std::uint64_t) {
+      std::vector<SurplusMember> expired_members;
+      if (kept_files.evidence >= kRequiredEvidence) expired_members = select_deletable_members(step, members);
+      keeps_link = expired_members.size() < step.members.size() && report_symbolic_link(step.members);
+      if (keeps_link) return false;
+      for (const SurplusMember& member : expired_members) expired.files.push_back(*member.file);
+      if (expired.files.size() >= kMaximumExpiredBatchSize / 2)
+        submit_existing_files({&task, {}, std::exchange(expired.files, {}), expired.kept_steps});
+      return true;
+    };
+    visit_surplus_members(files_, *task.group, should_count, expire_members);
+    if (!keeps_link) submit_existing_files(std::move(expired));
+  }
+
+  // Returns the step with one intact member for each rank, and adds the evidence of its weakest rank.
+  std::optional<GroupStep> check_kept_step(const GroupStep& step, KeptFiles& kept_files) {
+    GroupStep intact_step;
+    int evidence = INT_MAX;
+    for (const StoredFileState& state : files_.inspect_objects(step.members, HashPolicy::kNeverHash)) {
+      const std::uint32_t rank = find_group_member(state.push)->rank;
+      KeptFiles rank_files = kept_files;
+      if (rank != intact_step.members.size() || state.condition == FileCondition::kLost ||
+          !check_kept_file(state, rank_files))
+        continue;
+      evidence = std::min(evidence, rank_files.evidence);
+      intact_step.members.push_back(state.push);
+    }
+    if (intact_step.members.size() < step.get_label().rank_count) return std::nullopt;
+    kept_files.evidence = evidence;
+    return intact_step;
   }
 
   void record_error(const Error& error, bool is_fatal) {
@@ -116,6 +251,7 @@ class RetentionScan {
     std::vector<TransferStatus> expired_files;
     bool keeps_link = false;
     files_.visit_indexed_files(task.stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> batch) {
+      std::erase_if(batch, find_group_member);
       std::span<TransferStatus> remaining_files = batch;
       while (!remaining_files.empty() && !kept_files.is_complete()) {
         const std::size_t count = std::min<std::uint64_t>(remaining_files.size(),
@@ -134,7 +270,8 @@ class RetentionScan {
           continue;
         }
         for (TransferStatus& push : files_.list_other_pushes_at_path(file)) {
-          if (push.content->sha256 == file.content->sha256) expired_files.push_back(std::move(push));
+          if (push.content->sha256 == file.content->sha256 && find_group_member(push) == nullptr)
+            expired_files.push_back(std::move(push));
         }
         expired_files.push_back(std::move(file));
       }
@@ -229,7 +366,7 @@ class RetentionScan {
   }
 
   // The files of the streams that finish during one call of the visitor form the next batch.
-  void submit_existing_files(ExpiredGroup group) {
+  void submit_existing_files(ExpiredFiles group) {
     files_.mark_absent_files(group.files);
     std::erase_if(group.files, std::mem_fn(&TransferStatus::is_deleted));
     if (group.files.empty()) return;
@@ -238,7 +375,7 @@ class RetentionScan {
     if (std::exchange(is_visiting_, true)) return;
     while (!pending_groups_.empty()) {
       std::vector<TransferStatus> batch;
-      std::vector<ExpiredGroup> groups;
+      std::vector<ExpiredFiles> groups;
       for (;
            !pending_groups_.empty() &&
            (batch.empty() || batch.size() + pending_groups_.front().files.size() <= kMaximumExpiredBatchSize);
@@ -252,17 +389,18 @@ class RetentionScan {
     is_visiting_ = false;
   }
 
-  void visit_batch(std::vector<TransferStatus> batch, std::span<const ExpiredGroup> groups) {
+  void visit_batch(std::vector<TransferStatus> batch, std::span<const ExpiredFiles> groups) {
     try {
       visitor_(std::move(batch), [&] {
-        for (const ExpiredGroup& group : groups) confirm_kept_files(group);
+        for (const ExpiredFiles& group : groups) confirm_kept_files(group);
       });
     } catch (const KeptFileDeleted&) {
-      for (const ExpiredGroup& group : groups) pending_tasks_.insert(group.task);
+      for (const ExpiredFiles& group : groups) pending_tasks_.insert(group.task);
     }
   }
 
-  void confirm_kept_files(const ExpiredGroup& group) const {
+  void confirm_kept_files(const ExpiredFiles& group) const {
+    if (!files_.confirm_group_steps(group.kept_steps)) throw KeptFileDeleted();
     std::set<TransferId> unconfirmed_ids = group.kept_ids;
     if (unconfirmed_ids.empty()) return;
     files_.visit_indexed_files(group.task->stream, Catalog::Freshness::kAny,
@@ -304,7 +442,7 @@ class RetentionScan {
   std::set<const RetentionTask*> pending_tasks_;
   std::set<TransferId> damaged_ids_;  // Those that are reported.
   std::mutex batch_mutex_;            // Guards the remaining members.
-  std::deque<ExpiredGroup> pending_groups_;
+  std::deque<ExpiredFiles> pending_groups_;
   bool is_visiting_ = false;
   std::optional<Error> error_;
 };
@@ -320,18 +458,51 @@ void visit_expired_files(const PublishedFiles& files, const CatalogQuery& query,
                          const ExpiredFileVisitor& visitor, const RetentionOptions& options) {
   std::vector<RetentionTask> tasks;
   for (CatalogStream& stream : files.list_streams(query)) tasks.push_back({std::move(stream), rule});
+  const GroupQuery groups{.node_name = query.node_name, .stream = query.stream};
+  if (query.direction == Direction::kPush && !files.list_groups(groups).histories.empty()) {
+    const auto find_rule = [&](const TransferStatus& member) {
+      return matches_member(member, query) ? std::optional(rule) : std::nullopt;
+    };
+    append_group_tasks(files, groups, find_rule, tasks);
+  }
   visit_expired_files(files, tasks, visitor, options);
 }
 
-std::optional<WallTime> find_next_expiring_time(const PublishedFiles& files, const RetentionTask& task) {
-  std::optional<WallTime> oldest_time;
-  if (!task.rule.published_before) return oldest_time;
-  visit_surplus_files(files, task, [&](const TransferStatus& file, std::uint64_t) {
-    const WallTime time = get_publication_time(file);
-    if (time >= *task.rule.published_before) oldest_time = std::min(time, oldest_time.value_or(time));
-    return true;
-  });
-  return oldest_time;
+void visit_expired_members(const PublishedFiles& files, const std::string& group,
+                           const std::optional<StepSelector>& step, const CatalogQuery& query,
+                           const RetentionRule& rule, const ExpiredFileVisitor& visitor,
+                           const RetentionOptions& options) {
+  const auto find_rule = [&](const TransferStatus& member) {
+    const GroupMember& label = *find_group_member(member);
+    const bool matches_step =
+        !step || (step->number == label.step && step->run_id.value_or(label.run_id) == label.run_id);
+    return matches_step && matches_member(member, query) ? std::optional(rule) : std::nullopt;
+  };
+  std::vector<RetentionTask> tasks;
+  append_group_tasks(files, {.group = group}, find_rule, tasks);
+  visit_expired_files(files, tasks, visitor, options);
+}
+
+std::optional<Duration> find_next_expiry_delay(const PublishedFiles& files, const RetentionTask& task) {
+  std::optional<Duration> shortest_delay;
+  const auto add_file = [&](const TransferStatus& file, const RetentionRule& rule) {
+    if (!rule.published_before || get_publication_time(file) < *rule.published_before) return;
+    const Duration delay = get_publication_time(file) - *rule.published_before;
+    shortest_delay = std::min(delay, shortest_delay.value_or(delay));
+  };
+  if (task.group) {
+    visit_surplus_members(files, *task.group, count_any_step,
+                          [&](const GroupStep&, std::span<const SurplusMember> members, std::uint64_t) {
+                            for (const SurplusMember& member : members) add_file(*member.file, member.rule);
+                            return true;
+                          });
+  } else if (task.rule.published_before) {
+    visit_surplus_files(files, task, [&](const TransferStatus& file, std::uint64_t) {
+      add_file(file, task.rule);
+      return true;
+    });
+  }
+  return shortest_delay;
 }
 
 }  // namespace obt

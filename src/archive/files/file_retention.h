@@ -11,9 +11,16 @@ struct RetentionRule {
   std::optional<WallTime> published_before;
 };
 
+// A member's rule counts the complete steps of its history, and at least one. Without a rule, it stays.
+struct GroupRetention {
+  GroupHistory history;
+  std::function<std::optional<RetentionRule>(const TransferStatus& member)> find_rule;
+};
+
 struct RetentionTask {
-  CatalogStream stream;
+  CatalogStream stream;  // The task ignores the files in it that are members of groups.
   RetentionRule rule;
+  std::optional<GroupRetention> group;  // It replaces `stream` and `rule`.
 };
 
 // It passes confirm_kept_files to PublishedFiles::delete_files(), and does not catch its exception, which is
@@ -37,10 +44,15 @@ inline constexpr int kRetentionThreadCount = 32;  // A stream's time is mostly t
 // streams.
 void visit_expired_files(const PublishedFiles& files, std::span<const RetentionTask> tasks,
                          const ExpiredFileVisitor& visitor, const RetentionOptions& options = {});
-// The same for each stream that `query` selects.
+// The same for each stream that `query` selects, and for the members of groups in them.
 void visit_expired_files(const PublishedFiles& files, const CatalogQuery& query, const RetentionRule& rule,
                          const ExpiredFileVisitor& visitor, const RetentionOptions& options = {});
-// The publication time of the oldest file that only rule.published_before keeps.
-std::optional<WallTime> find_next_expiring_time(const PublishedFiles& files, const RetentionTask& task);
+// The same for the members of one group that `query` and `step` select.
+void visit_expired_members(const PublishedFiles& files, const std::string& group,
+                           const std::optional<StepSelector>& step, const CatalogQuery& query,
+                           const RetentionRule& rule, const ExpiredFileVisitor& visitor,
+                           const RetentionOptions& options = {});
+// The time until the first file expires that only its rule's published_before keeps.
+std::optional<Duration> find_next_expiry_delay(const PublishedFiles& files, const RetentionTask& task);
 
 }  // namespace obt

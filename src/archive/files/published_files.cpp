@@ -263,6 +263,7 @@ std::string PublishedFiles::resolve_node_spelling(const std::string& name,
 }
 
 std::optional<TransferStatus> PublishedFiles::find_push(RestorePath path) const {
+  if (path.step_rank) return find_group_file(path);
   if (path.sequence == 0) return std::nullopt;
   for (const TransferStatus& newest :
        catalog_.list_statuses({.node_name = path.node_name, .limit = 1}).statuses)

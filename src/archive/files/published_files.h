@@ -21,6 +21,11 @@ struct FilePage : CatalogPage {
 using PulledFiles = std::map<Sha256Digest, TransferId>;  // With a pending pull of each.
 bool is_pulled(const TransferStatus& file, const PulledFiles& pulled_files);
 
+// One member for each rank that `step` has.
+std::vector<TransferStatus> select_rank_files(const GroupStep& step);
+// Returns nullopt if `steps`, which are from select_group_steps() and not empty, are one whole checkpoint.
+std::optional<std::string> explain_unusable_steps(std::span<const GroupStep> steps);
+
 // Methods block and throw Error. The store decides which files exist, because users may delete them there.
 class PublishedFiles {
  public:
@@ -76,6 +81,19 @@ class PublishedFiles {
   // called for each block, by one thread at a time, and may throw kUnavailable.
   std::string verify_file(const TransferStatus& file, const std::function<void()>& check_cancellation) const;
 
+  // In group_files.cpp. Archive only.
+  void read_all_logs() const;  // Of publications and deletions. A group's members can be in any of them.
+  GroupListing list_groups(const GroupQuery& query) const { return catalog_.list_groups(query); }
+  // Visits the catalog's steps, or those with `number`, from the newest while `visitor` returns true. The
+  // runs that have one attempt and number are visited together.
+  void visit_group_steps(const GroupHistory& history, std::optional<std::uint64_t> number,
+                         const std::function<bool(std::vector<GroupStep>)>& visitor) const;
+  // Reads all logs, and returns the newest complete match of each history. If there is none, it returns the
+  // unusable steps with selector.number. is_deleted marks the members that the store lacks.
+  std::vector<GroupStep> select_group_steps(const std::string& group, const StepSelector& selector) const;
+  // Reads the logs of their members. Returns whether each is still complete, with those members.
+  bool confirm_group_steps(std::span<const GroupStep> steps) const;
+
   // In file_deletion.cpp.
   PulledFiles list_pulled_files() const;
   // Throws kAlreadyExists if a pending pull reads one of them. confirm_deletion() may throw too. It is called
@@ -99,6 +117,8 @@ class PublishedFiles {
  private:
   // Another file of the stream of `newest_file` that may have been accepted after it.
   std::optional<TransferStatus> find_unordered_file(const TransferStatus& newest_file) const;
+  std::vector<GroupStep> select_indexed_steps(const std::string& group, const StepSelector& selector) const;
+  std::optional<TransferStatus> find_group_file(const RestorePath& path) const;
   void read_push_logs(std::span<const TransferStatus> pushes) const;
   void read_deletion_log() const;
   // The keys of `pushes` that another undeleted push needs. It reads their logs and the deletions first.

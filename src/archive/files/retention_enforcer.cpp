@@ -15,6 +15,10 @@ constexpr Duration kDamageCheckInterval = 10min;
 // No cursor shows that a pull has ended, or that another gateway has written a log of a former name.
 constexpr Duration kCursorLifetime = 1h;
 
+RetentionRule create_retention_rule(const RetentionPolicy& policy, WallTime now) {
+  return {policy.kept_count, policy.minimum_age ? std::optional(now - *policy.minimum_age) : std::nullopt};
+}
+
 }  // namespace
 
 RetentionEnforcer::RetentionEnforcer(const NodeContext& context, const PeerTable& peers, Catalog& catalog,
@@ -38,7 +42,7 @@ JobAttempt RetentionEnforcer::prepare_enforcement() {
   if (!can_read_archive_()) return {};
   if (context_.get_time() >= reset_time_) {
     reset_time_ = context_.get_time() + kCursorLifetime;
-    cursors_.clear();
+    clear_cursors();
     log_names_.reset();
   }
   Assignment assignment{.time = context_.get_wall_time()};
@@ -58,10 +62,15 @@ JobAttempt RetentionEnforcer::prepare_enforcement() {
           }};
 }
 
+void RetentionEnforcer::clear_cursors() {
+  cursors_.clear();
+  group_cursors_.clear();
+  last_member_cursor_ = 0;
+}
+
 void RetentionEnforcer::enforce_policies(Assignment assignment) {
   policies_.read_new_records();
-  if (std::exchange(applied_position_, policies_.get_position()) != policies_.get_position())
-    cursors_.clear();
+  if (std::exchange(applied_position_, policies_.get_position()) != policies_.get_position()) clear_cursors();
   if (assignment.configured_names) {
     if (!log_names_) log_names_ = store_->list_children(kPublicationLogsKey);
     for (const std::string& name : *log_names_) {
@@ -90,7 +99,9 @@ void RetentionEnforcer::enforce_policies(Assignment assignment) {
   }
   std::vector<RetentionTask> tasks;
   for (auto& [name, cursor] : next_cursors) select_tasks(name, assignment.time, cursor, tasks);
-  run_tasks(tasks, next_cursors, assignment.time);
+  GroupCursors next_group_cursors = select_group_tasks(assignment, tasks);
+  run_tasks(tasks, next_cursors, next_group_cursors, assignment.time);
+  for (auto& [history, cursor] : next_group_cursors) group_cursors_[history] = std::move(cursor);
   for (auto& [name, cursor] : next_cursors) {
     for (const StreamCursor& stream : std::views::values(cursor.streams))
       cursor.due_time = std::min(cursor.due_time, stream.due_time);
@@ -113,14 +124,45 @@ void RetentionEnforcer::select_tasks(const std::string& node_name, WallTime now,
         (stream_cursor.ignores_new_files || stream_cursor.newest_sequence == newest_files.front().sequence))
       continue;
     stream_cursor = {newest_files.front().sequence};
-    tasks.push_back({stream, {policy->kept_count}});
-    if (policy->minimum_age) tasks.back().rule.published_before = now - *policy->minimum_age;
+    tasks.push_back({stream, create_retention_rule(*policy, now)});
   }
+}
+
+RetentionEnforcer::GroupCursors RetentionEnforcer::select_group_tasks(const Assignment& assignment,
+                                                                      std::vector<RetentionTask>& tasks) {
+  if (policies_.get_policies().empty()) return {};
+  if (const std::uint64_t count = catalog_.get_rebuild_count(); std::exchange(rebuild_count_, count) != count)
+    last_member_cursor_ = 0;
+  const GroupListing changes = files_.list_groups({.after_cursor = last_member_cursor_});
+  for (const GroupHistory& history : changes.histories) {
+    files_.visit_group_steps(history, std::nullopt, [&](const std::vector<GroupStep>& steps) {
+      GroupCursor& cursor = group_cursors_[history];
+      cursor.node_name = steps.front().members.front().node_name;
+      cursor.due_time = WallTime::min();
+      return false;
+    });
+  }
+  last_member_cursor_ = changes.last_cursor;
+  GroupCursors next_cursors;
+  std::shared_ptr<const RetentionTable> policies;  // Each deletion reads new records into policies_.
+  for (const auto& [history, cursor] : group_cursors_) {
+    if (assignment.time < cursor.due_time || !assignment.node_names.contains(cursor.node_name)) continue;
+    if (!policies) policies = std::make_shared<RetentionTable>(policies_);
+    const auto find_rule = [policies, now = assignment.time](const TransferStatus& member) {
+      const RetentionPolicy* policy =
+          policies->find_policy(member.node_name, member.stream, find_group_member(member)->group);
+      return policy != nullptr ? std::optional(create_retention_rule(*policy, now)) : std::nullopt;
+    };
+    next_cursors[history] = {cursor.node_name, WallTime::max()};
+    tasks.push_back({.group = GroupRetention{history, find_rule}});
+  }
+  return next_cursors;
 }
 
 // A change of the policies is followed by PublishedFiles::fence_deletions(). So a deletion either precedes
 // the end of that command, or finds the change.
-void RetentionEnforcer::run_tasks(std::span<const RetentionTask> tasks, NodeCursors& cursors, WallTime now) {
+void RetentionEnforcer::run_tasks(std::span<const RetentionTask> tasks, NodeCursors& cursors,
+                                  GroupCursors& group_cursors, WallTime now) {
   const auto confirm_policies = [this, rebuild_count = catalog_.get_rebuild_count()] {
     catalog_.check_rebuild_count(rebuild_count);
     policies_.read_new_records();
@@ -134,17 +176,26 @@ void RetentionEnforcer::run_tasks(std::span<const RetentionTask> tasks, NodeCurs
     });
   };
   const auto report_damage = [&](const TransferStatus& file, const std::string& reason) {
-    StreamCursor& cursor = cursors.at(file.node_name).streams.at(file.stream);
-    cursor.damage_reasons[file.path] = reason;
-    cursor.due_time = now + kDamageCheckInterval;
+    const auto add_damage = [&](auto& cursor) {
+      cursor.damage_reasons[file.path] = reason;
+      cursor.due_time = now + kDamageCheckInterval;
+    };
+    const GroupMember* label = find_group_member(file);
+    label != nullptr ? add_damage(group_cursors.at({label->group, label->history_id}))
+                     : add_damage(cursors.at(file.node_name).streams.at(file.stream));
   };
   visit_expired_files(files_, tasks, delete_batch,
                       {.report_damage = report_damage, .thread_count = kRetentionThreadCount});
   for (const RetentionTask& task : tasks) {
-    StreamCursor& cursor = cursors.at(task.stream.node_name).streams.at(task.stream.name);
-    if (const std::optional<WallTime> time = find_next_expiring_time(files_, task)) {
-      cursor.due_time =
-          std::min(cursor.due_time, now + std::min(*time - *task.rule.published_before, kCursorLifetime));
+    const std::optional<Duration> delay = find_next_expiry_delay(files_, task);
+    if (!delay) continue;
+    const WallTime expiry_time = now + std::min(*delay, kCursorLifetime);
+    if (task.group) {
+      GroupCursor& cursor = group_cursors.at(task.group->history);
+      cursor.due_time = std::min(cursor.due_time, expiry_time);
+    } else {
+      StreamCursor& cursor = cursors.at(task.stream.node_name).streams.at(task.stream.name);
+      cursor.due_time = std::min(cursor.due_time, expiry_time);
       cursor.ignores_new_files = cursor.damage_reasons.empty();
     }
   }
@@ -153,19 +204,21 @@ void RetentionEnforcer::run_tasks(std::span<const RetentionTask> tasks, NodeCurs
 void RetentionEnforcer::report_problems() {
   const std::string gateway_name = context_.get_name(context_.self);
   std::set<std::string> obsolete_paths = std::exchange(damaged_paths_, {});
+  std::map<std::string, std::string> damage_reasons;
   for (const NodeCursor& node : std::views::values(cursors_)) {
-    for (const StreamCursor& stream : std::views::values(node.streams)) {
-      for (const auto& [path, reason] : stream.damage_reasons) {
-        obsolete_paths.erase(path);
-        damaged_paths_.insert(path);
-        context_.problems.report_problem(
-            kKeptFileDamaged,
-            {.subject = path,
-             .message = fmt::format("retention keeps an older file in addition to {}: {}", path, reason),
-             .remedy =
-                 fmt::format("Restore it from a backup, or run: obt rm {} --node {}", path, gateway_name)});
-      }
-    }
+    for (const StreamCursor& stream : std::views::values(node.streams))
+      damage_reasons.insert(stream.damage_reasons.begin(), stream.damage_reasons.end());
+  }
+  for (const GroupCursor& group : std::views::values(group_cursors_))
+    damage_reasons.insert(group.damage_reasons.begin(), group.damage_reasons.end());
+  for (const auto& [path, reason] : damage_reasons) {
+    obsolete_paths.erase(path);
+    damaged_paths_.insert(path);
+    context_.problems.report_problem(
+        kKeptFileDamaged,
+        {.subject = path,
+         .message = fmt::format("retention keeps an older file in addition to {}: {}", path, reason),
+         .remedy = fmt::format("Restore it from a backup, or run: obt rm {} --node {}", path, gateway_name)});
   }
   for (const std::string& path : obsolete_paths) context_.problems.clear_problem(kKeptFileDamaged, path);
 

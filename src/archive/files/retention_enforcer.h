@@ -29,6 +29,14 @@ class RetentionEnforcer {
     std::map<std::string, StreamCursor> streams;
   };
   using NodeCursors = std::map<std::string, NodeCursor>;  // By name.
+  // A group is examined again only if it has a new member, or when a time is reached.
+  struct GroupCursor {
+    std::string
+        node_name;  // Of the newest step's lowest rank. Its owner applies the rules to the whole group.
+    WallTime due_time;
+    std::map<std::string, std::string> damage_reasons;  // By path.
+  };
+  using GroupCursors = std::map<GroupHistory, GroupCursor>;
   struct Assignment {
     std::set<std::string> node_names;
     // Set for one gateway, which also takes the logs of all other names: those of renamed and removed nodes.
@@ -38,11 +46,15 @@ class RetentionEnforcer {
 
   JobAttempt prepare_enforcement();
   void report_problems();
-  // These three run on a worker thread.
+  void clear_cursors();
+  // These run on a worker thread.
   void enforce_policies(Assignment assignment);
   void select_tasks(const std::string& node_name, WallTime now, NodeCursor& cursor,
                     std::vector<RetentionTask>& tasks);
-  void run_tasks(std::span<const RetentionTask> tasks, NodeCursors& cursors, WallTime now);
+  // Returns the next cursors of the groups for which it appends a task.
+  GroupCursors select_group_tasks(const Assignment& assignment, std::vector<RetentionTask>& tasks);
+  void run_tasks(std::span<const RetentionTask> tasks, NodeCursors& cursors, GroupCursors& group_cursors,
+                 WallTime now);
 
   const NodeContext& context_;
   const PeerTable& peers_;
@@ -57,6 +69,9 @@ class RetentionEnforcer {
   MonotonicTime reset_time_;
   std::optional<std::vector<std::string>> log_names_;
   NodeCursors cursors_;
+  GroupCursors group_cursors_;
+  std::uint64_t last_member_cursor_ = 0;  // Of the catalog's events.
+  std::uint64_t rebuild_count_ = 0;       // Of the catalog that has that cursor.
   RetriedJob job_;
 };
 

@@ -27,10 +27,12 @@ RetentionPolicy RetentionPolicies::remove_policy(const RetentionScope& scope) {
   return policy;
 }
 
-const RetentionPolicy* RetentionPolicies::find_policy(const std::string& node_name,
-                                                      const std::string& stream) const {
-  for (const RetentionScope& scope : {RetentionScope{node_name, stream}, RetentionScope{"", stream},
-                                      RetentionScope{node_name}, RetentionScope()}) {
+const RetentionPolicy* RetentionTable::find_policy(const std::string& node_name, const std::string& stream,
+                                                   const std::string& group) const {
+  for (const RetentionScope& scope :
+       {group.empty() ? RetentionScope{node_name, stream} : RetentionScope{.group = group},
+        RetentionScope{node_name, stream}, RetentionScope{"", stream}, RetentionScope{node_name},
+        RetentionScope()}) {
     if (const auto entry = policies_.find(scope); entry != policies_.end())
       return is_suspended(entry->second) ? nullptr : &entry->second;
   }
@@ -53,6 +55,7 @@ void RetentionPolicies::apply_segment(const LogSegment<Change>& segment) {
 }
 
 std::string format_retention_scope(const RetentionScope& scope) {
+  if (!scope.group.empty()) return "group " + scope.group;
   return fmt::format("{} of {}", scope.stream.empty() ? "all streams" : "stream " + scope.stream,
                      scope.node_name.empty() ? "all nodes" : scope.node_name);
 }

@@ -10,9 +10,10 @@ inline constexpr const char* kRetentionLogKey = "logs/retention";
 struct RetentionScope {
   std::string node_name;  // Empty: every node.
   std::string stream;     // Empty: every stream.
+  std::string group;      // If it is set, the other members are empty.
 
   auto operator<=>(const RetentionScope&) const = default;
-  OBT_FIELDS(node_name, stream)
+  OBT_FIELDS(node_name, stream, group)
 };
 
 struct RetentionPolicy {
@@ -23,8 +24,25 @@ struct RetentionPolicy {
   OBT_FIELDS(kept_count, minimum_age, epoch)
 };
 
+// The policies at one position of the log.
+class RetentionTable {
+ public:
+  const LogPosition& get_position() const { return position_; }
+  const std::map<RetentionScope, RetentionPolicy>& get_policies() const { return policies_; }
+  // The store may have lost the record that removed or changed a policy of an earlier epoch.
+  bool is_suspended(const RetentionPolicy& policy) const { return policy.epoch != position_.epoch; }
+  // The most specific policy decides, in the order of group, stream and node. Returns null if
+  // there is none, or it is suspended.
+  const RetentionPolicy* find_policy(const std::string& node_name, const std::string& stream,
+                                     const std::string& group = "") const;
+
+ protected:
+  LogPosition position_;
+  std::map<RetentionScope, RetentionPolicy> policies_;
+};
+
 // Not thread-safe.
-class RetentionPolicies {
+class RetentionPolicies : public RetentionTable {
  public:
   explicit RetentionPolicies(ObjectStore& store) : log_(store, kRetentionLogKey) {}
 
@@ -32,14 +50,6 @@ class RetentionPolicies {
   void read_new_records();
   void set_policy(const RetentionScope& scope, const RetentionPolicy& policy);
   RetentionPolicy remove_policy(const RetentionScope& scope);  // Throws kNotFound.
-
-  const LogPosition& get_position() const { return position_; }
-  const std::map<RetentionScope, RetentionPolicy>& get_policies() const { return policies_; }
-  // The store may have lost the record that removed or changed a policy of an earlier epoch.
-  bool is_suspended(const RetentionPolicy& policy) const { return policy.epoch != position_.epoch; }
-  // The most specific policy decides, and a stream's name is more specific than a node's. Returns null if
-  // there is none, or it is suspended.
-  const RetentionPolicy* find_policy(const std::string& node_name, const std::string& stream) const;
 
  private:
   struct Change {
@@ -53,8 +63,6 @@ class RetentionPolicies {
   void apply_segment(const LogSegment<Change>& segment);
 
   const RecordLog log_;
-  LogPosition position_;
-  std::map<RetentionScope, RetentionPolicy> policies_;
 };
 
 std::string format_retention_scope(const RetentionScope& scope);  // For messages.

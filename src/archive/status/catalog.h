@@ -89,6 +89,10 @@ class Catalog {
   std::vector<TransferStatus> list_files(const CatalogStream& stream, std::uint64_t before_sequence,
                                          std::size_t limit, Freshness freshness = Freshness::kCurrent) const;
   std::vector<TransferStatus> list_newest_pushes() const;
+  // These two have Freshness::kAny.
+  GroupListing list_groups(const GroupQuery& query) const;
+  std::vector<TransferStatus> list_group_members(const GroupHistory& history, StepPosition end,
+                                                 std::optional<std::uint64_t> number = std::nullopt) const;
   std::uint64_t read_position(const std::string& source) const;
   void apply_change(const CatalogChange& change);  // For what the archive's records can repeat.
 

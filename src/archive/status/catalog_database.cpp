@@ -42,6 +42,14 @@ CREATE TABLE positions (source TEXT PRIMARY KEY, position INTEGER) WITHOUT ROWID
 constexpr const char* kRemovalsSchema =
     "CREATE TABLE IF NOT EXISTS removals (id BLOB PRIMARY KEY) WITHOUT ROWID;"
     "CREATE TABLE IF NOT EXISTS restated_deletions (id BLOB PRIMARY KEY) WITHOUT ROWID;";
+// The first member creates these tables. group_members has the published members that are not deleted.
+constexpr const char* kGroupsSchema = R"(
+CREATE TABLE group_members (
+  cursor INTEGER PRIMARY KEY, name TEXT, history TEXT, attempt INTEGER, step INTEGER, node TEXT COLLATE NOCASE,
+  stream TEXT);
+CREATE INDEX by_step ON group_members (name, history, attempt, step);
+CREATE TABLE step_completions (cursor INTEGER PRIMARY KEY);
+)";
 constexpr std::string_view kSelectStatus =
     "SELECT status, is_deleted, cursor, category FROM transfers CROSS JOIN categories USING (category) "
     "WHERE ";
@@ -240,6 +248,20 @@ class CatalogDatabase::Connection {
     return select_integer("SELECT 1 FROM sqlite_master WHERE name = 'restated_deletions'") != 0;
   }
 
+  bool has_group_tables() {
+    return select_integer("SELECT 1 FROM sqlite_master WHERE name = 'step_completions'") != 0;
+  }
+
+  std::vector<TransferStatus> select_group_members(const GroupHistory& history, StepPosition position) {
+    const Rows rows = select_statuses(
+        "cursor IN (SELECT cursor FROM group_members WHERE name = ? AND history = ? AND attempt = ? AND step "
+        "= ?)",
+        history.group, history.id, position.attempt, position.number);
+    std::vector<TransferStatus> members;
+    while (rows->executeStep()) members.push_back(decode_row(*rows));
+    return members;
+  }
+
   SQLite::Database database;
 
   bool has_deletion(const TransferId& id) {
@@ -303,10 +325,40 @@ class CatalogDatabase::Connection {
                               has_stored_state(cursor, TransferState::kAbandoned)));
   }
 
+  // Whether the step of `status` is complete with it, and was not before.
+  bool completes_step(const TransferStatus& status, const GroupMember& label) {
+    if (select_integer(
+            "SELECT count(*) FROM group_members WHERE name = ? AND history = ? AND attempt = ? AND step = ?",
+            label.group, label.history_id, label.attempt, label.step) < label.rank_count)
+      return false;
+    const auto has_same_rank = [&](const TransferStatus& member) {
+      return member.id != status.id && find_group_member(member)->rank == label.rank;
+    };
+    return std::ranges::any_of(
+        split_by_run(select_group_members({label.group, label.history_id}, {label.attempt, label.step})),
+        [&](const GroupStep& step) {
+          return step.get_label().run_id == label.run_id && step.get_state() == StepState::kComplete &&
+                 std::ranges::none_of(step.members, has_same_rank);
+        });
+  }
+
+  void index_group_member(const TransferStatus& status, std::uint64_t cursor, bool is_new_event) {
+    const GroupMember* label = find_group_member(status);
+    if (label == nullptr) return;
+    if (!has_group_tables()) database.exec(kGroupsSchema);
+    if (status.state != TransferState::kVisible || status.is_deleted)
+      return execute_statement("DELETE FROM group_members WHERE cursor = ?", cursor);
+    execute_statement("REPLACE INTO group_members VALUES (?, ?, ?, ?, ?, ?, ?)", cursor, label->group,
+                      label->history_id, label->attempt, label->step, status.node_name, status.stream);
+    if (is_new_event && completes_step(status, *label))
+      execute_statement("REPLACE INTO step_completions VALUES (?)", cursor);
+  }
+
   void write_row(CatalogRow row) {
     TransferStatus& status = row.status;
     std::uint64_t cursor = select_integer("SELECT cursor FROM transfers WHERE id = ?", status.id);
-    if (cursor == 0) {
+    const bool is_new_event = cursor == 0;
+    if (is_new_event) {
       last_cursor_ = cursor = row.version_1_cursor > last_cursor_
                                   ? row.version_1_cursor
                                   : compute_next_cursor(last_cursor_, status.id);
@@ -324,6 +376,7 @@ class CatalogDatabase::Connection {
     execute_statement("REPLACE INTO transfers VALUES (?, ?, ?, ?, ?, ?, ?, ?)", cursor, status.id, category,
                       status.stream, status.sequence, get_file_name(status),
                       holds_idempotency_key(status) ? status.idempotency_key : "", encode_record(status));
+    index_group_member(status, cursor, is_new_event);
   }
 
   std::unordered_map<std::string, SQLite::Statement> statements_;
@@ -515,6 +568,40 @@ std::vector<TransferStatus> CatalogDatabase::list_files(const CatalogStream& str
   });
 }
 
+GroupListing CatalogDatabase::list_groups(const GroupQuery& query) {
+  return run_reader([&](Connection& connection) {
+    GroupListing listing{.last_cursor = query.after_cursor};
+    if (!connection.has_group_tables()) return listing;
+    const auto rows = connection.select_rows(
+        fmt::format("SELECT name, history, max(cursor) FROM (SELECT name, history, cursor FROM group_members "
+                    "WHERE {} AND (?2 = '' OR node = ?2) AND (?3 = '' OR stream = ?3) AND cursor > ?4 "
+                    "ORDER BY cursor DESC LIMIT ?5) GROUP BY name, history ORDER BY 3 DESC",
+                    query.group.empty() ? "?1 = ''" : "name = ?1"),
+        query.group, query.node_name, query.stream, query.after_cursor, query.member_limit);
+    while (rows->executeStep()) {
+      listing.histories.push_back({rows->getColumn(0).getString(), rows->getColumn(1).getString()});
+      listing.last_cursor = std::max<std::uint64_t>(listing.last_cursor, rows->getColumn(2).getInt64());
+    }
+    return listing;
+  });
+}
+
+std::vector<TransferStatus> CatalogDatabase::list_group_members(const GroupHistory& history, StepPosition end,
+                                                                std::optional<std::uint64_t> number) {
+  return run_reader([&](Connection& connection) -> std::vector<TransferStatus> {
+    if (!connection.has_group_tables()) return {};
+    const auto rows = connection.select_rows(
+        "SELECT attempt, step FROM group_members WHERE name = ?1 AND history = ?2 AND (attempt, step) < (?3, "
+        "?4) "
+        "AND (?5 OR step = ?6) ORDER BY attempt DESC, step DESC LIMIT 1",
+        history.group, history.id, end.attempt, end.number, !number, number.value_or(0));
+    if (!rows->executeStep()) return {};
+    return connection.select_group_members(history,
+                                           {static_cast<std::uint64_t>(rows->getColumn(0).getInt64()),
+                                            static_cast<std::uint64_t>(rows->getColumn(1).getInt64())});
+  });
+}
+
 std::optional<std::vector<CatalogEvent>> CatalogDatabase::list_events(std::uint64_t after_cursor,
                                                                       std::size_t limit) {
   return run_reader([&](Connection& connection) -> std::optional<std::vector<CatalogEvent>> {
@@ -526,6 +613,11 @@ std::optional<std::vector<CatalogEvent>> CatalogDatabase::list_events(std::uint6
                                                  clamp_to_column(limit));
     while (rows->executeStep())
       events.push_back({static_cast<std::uint64_t>(rows->getColumn(2).getInt64()), decode_row(*rows)});
+    for (CatalogEvent& event : events) {
+      event.completes_step =
+          find_group_member(event.status) != nullptr && connection.has_group_tables() &&
+          connection.select_integer("SELECT 1 FROM step_completions WHERE cursor = ?", event.cursor) != 0;
+    }
     return events;
   });
 }

@@ -47,6 +47,10 @@ class CatalogDatabase {
   std::vector<CatalogStream> list_streams(CatalogQuery query);
   std::vector<TransferStatus> list_files(const CatalogStream& stream, std::uint64_t before_sequence,
                                          std::size_t limit);  // By descending sequence number.
+  GroupListing list_groups(const GroupQuery& query);
+  // The published, undeleted members at the last position before `end` that has any, and has `number`.
+  std::vector<TransferStatus> list_group_members(const GroupHistory& history, StepPosition end,
+                                                 std::optional<std::uint64_t> number);
   // Returns nullopt unless after_cursor is 0 or the cursor of an event.
   std::optional<std::vector<CatalogEvent>> list_events(std::uint64_t after_cursor, std::size_t limit);
 

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "archive/status/transfer_status.h"
+#include "archive/status/group_step.h"
 
 namespace obt {
 
@@ -52,6 +52,7 @@ struct CatalogStream {
 struct CatalogEvent {
   std::uint64_t cursor = 0;
   TransferStatus status;
+  bool completes_step = false;  // Of a group.
 };
 
 struct CatalogCounts {

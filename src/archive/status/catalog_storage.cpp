@@ -375,6 +375,23 @@ std::vector<TransferStatus> Catalog::list_files(const CatalogStream& stream, std
   return files;
 }
 
+GroupListing Catalog::list_groups(const GroupQuery& query) const {
+  GroupListing listing;
+  run_on_current_database([&](CatalogDatabase& database) { listing = database.list_groups(query); },
+                          Freshness::kAny);
+  return listing;
+}
+
+std::vector<TransferStatus> Catalog::list_group_members(const GroupHistory& history, StepPosition end,
+                                                        std::optional<std::uint64_t> number) const {
+  std::vector<TransferStatus> members;
+  run_on_current_database(
+      [&](CatalogDatabase& database) { members = database.list_group_members(history, end, number); },
+      Freshness::kAny);
+  for (TransferStatus& member : members) complete_status(member);
+  return members;
+}
+
 std::uint64_t Catalog::get_missing_count() const {
   const auto lock = acquire_lock();
   return written_counts_.by_state[TransferState::kFailed];

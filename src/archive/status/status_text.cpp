@@ -19,7 +19,7 @@ TransferStatus describe_manifest(const Manifest& manifest) {
           .submitted_by = manifest.submitted_by,
           .abandoned_by = manifest.abandoned_by,
           .is_superseded = manifest.is_superseded,
-          .requested_name = parse_restore_path(manifest.name) ? manifest.name : "",
+          .requested_name = parse_restore_request(manifest.name) ? manifest.name : "",
           .neighbor_bytes = manifest.neighbor_bytes,
           .kept_file_count = manifest.kept_file_count};
 }

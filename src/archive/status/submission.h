@@ -22,8 +22,9 @@ struct Submission {
   std::string idempotency_key;  // Empty: none.
   // Of a push. It is then admitted by its payload as that grows, and not by size_bytes in advance.
   bool is_compressible = false;
-  bool may_compress = false;      // Like is_compressible, but only if size_bytes would be refused.
-  std::uint32_t keep_latest = 0;  // Of a push: see StalePushes. 0: it supersedes nothing.
+  bool may_compress = false;                // Like is_compressible, but only if size_bytes would be refused.
+  std::uint32_t keep_latest = 0;            // Of a push: see StalePushes. 0: it supersedes nothing.
+  std::optional<GroupMember> group_member;  // Of a push.
   std::string token_name;
   std::optional<Sha256Digest> shard_sha256;  // Of a keyed ground request: the shard's content, if it exists.
   std::uint32_t kept_file_count = 0;         // As in Manifest.

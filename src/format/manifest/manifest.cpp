@@ -61,6 +61,7 @@ void validate_content(const Manifest& manifest) {
                 content.payload_bytes, content.segment_bytes);
   }
   if (content.base) validate_file_name(content.base->name);
+  if (content.group_member) validate_group_member(*content.group_member);
   if (content.compression == Compression::kNone &&
       (content.payload_bytes != content.size_bytes || content.payload_sha256 != content.sha256)) {
     throw Error(ErrorCode::kInvalidArgument,

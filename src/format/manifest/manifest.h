@@ -5,6 +5,7 @@
 #include "format/manifest/base_file.h"
 #include "format/manifest/chain.h"
 #include "format/manifest/fragment.h"
+#include "format/manifest/group_member.h"
 #include "format/manifest/ticket.h"
 
 namespace obt {
@@ -83,14 +84,15 @@ struct Content {
   PayloadVersion payload_version = 0;
   // Of a shard as it was put: recompression may gain even if the put has found it incompressible.
   bool may_be_unwrapped = false;
-  Bytes member_checksums;  // Of a pushed directory. See member_checksums.h.
+  std::optional<GroupMember> group_member;  // Of a push, and of a pull of a path below groups/.
+  Bytes member_checksums;                   // Of a pushed directory. See member_checksums.h.
   Bytes unknown_fields;
 
   const std::string& get_origin() const { return origin.empty() ? encoded_origin : origin; }
   bool operator==(const Content&) const = default;
   OBT_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256, segment_bytes,
              verbatim_bytes, base, can_be_base, oldest_base_sequence, origin, encoded_origin, base_origin,
-             alternatives, slice_states, payload_version, may_be_unwrapped, member_checksums)
+             alternatives, slice_states, payload_version, may_be_unwrapped, group_member, member_checksums)
   OBT_VERSION_1_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256,
                        segment_bytes)
 };

@@ -10,6 +10,7 @@
 #include "base/platform/system_random.h"
 #include "programs/cli/commands.h"
 #include "programs/cli/file_selector.h"
+#include "programs/cli/group_commands.h"
 #include "programs/cli/retention_commands.h"
 #include "programs/cli/shard_commands.h"
 #include "programs/cli/standard_output.h"
@@ -42,14 +43,24 @@ ExitStatus run_rm(ClientSession& session, const RemoveOptions& options) {
       }))
     return remove_shards(session, options.selectors);
   std::vector<std::string> ids;  // All are resolved first, because a deletion changes `latest`.
+  std::set<QueryParameters> steps;
   for (const std::string& selector : options.selectors) {
-    if (!is_transfer_id(selector) && !parse_selector(session, selector).contains("sequence")) {
+    const std::optional<QueryParameters> group = parse_group_selector(session, selector);
+    if (group && !group->contains("rank")) {
+      steps.insert(resolve_removed_step(session, *group));
+      continue;
+    }
+    if (!group && !is_transfer_id(selector) && !parse_selector(session, selector).contains("sequence")) {
       throw UsageError(fmt::format(
           "selector '{}' has no sequence number; `obt prune --keep 0` deletes whole streams", selector));
     }
     ids.push_back(resolve_transfer_id(session, selector));
   }
   Json files = Json::array();
+  for (const QueryParameters& step : steps) {
+    const Json result = session.client.post_json("/v1/groups/delete", step);
+    files.insert(files.end(), result["files"].begin(), result["files"].end());
+  }
   for (const std::string& id : ids)
     files.push_back(session.client.post_json("/v1/transfers/" + id + "/delete"));
   session.print_result({{"files", files}}, format_deletions("deleted", files));
@@ -108,7 +119,7 @@ void register_rm(Command command) {
 void register_prune(Command command) {
   PruneOptions& options = set_client_action(command, run_prune);
   command.add_option("selector", &options.selector,
-                     "NODE or NODE/STREAM; STREAM on an orbital node; by default all");
+                     "NODE, NODE/STREAM or groups/GROUP; STREAM on an orbital node; by default all");
   command.add_option("--stream", &options.parameters["stream"], "Only this stream");
   add_retention_options(command, options.parameters);
   command.add_flag("--vanished", &options.selects_vanished,

@@ -6,6 +6,7 @@
 #include "programs/cli/commands.h"
 #include "programs/cli/download.h"
 #include "programs/cli/file_selector.h"
+#include "programs/cli/group_commands.h"
 #include "programs/cli/shard_commands.h"
 #include "programs/cli/text_format.h"
 #include "programs/cli/transfer_text.h"
@@ -48,6 +49,11 @@ Json select_files(ClientSession& session, const FileOptions& options, std::uint6
 ExitStatus run_ls(ClientSession& session, const FileOptions& options) {
   if (const auto prefix = parse_shard_selector(session, options.selector))
     return print_shards(session, *prefix, options.filters.at("state") == "deleted");
+  if (const auto query = parse_group_selector(session, options.selector)) {
+    if (std::ranges::any_of(options.filters, [](const auto& filter) { return !filter.second.empty(); }))
+      throw UsageError("a selector below groups/ takes no other filter than --limit");
+    return print_group_steps(session, *query, options.limit);
+  }
   if (session.use_json && !is_transfer_id(options.selector)) {
     QueryParameters query = parse_selector(session, options.selector, options.filters);
     if (options.limit) query["limit"] = std::to_string(*options.limit);
@@ -77,6 +83,8 @@ Json select_download(ClientSession& session, const FileOptions& options) {
 ExitStatus run_get(ClientSession& session, const FileOptions& options) {
   if (const auto name = parse_shard_selector(session, options.selector))
     return fetch_shards(session, *name, options.destination, options.should_replace);
+  if (const auto query = parse_group_selector(session, options.selector); query && !query->contains("rank"))
+    return fetch_group_step(session, *query, options.destination, options.should_replace);
   const Json file = select_download(session, options);
   return fetch_file(session, file, Path(get_file_name(file)).filename(), options.destination,
                     options.should_replace);
@@ -204,6 +212,11 @@ ExitStatus run_verify(ClientSession& session, const FileOptions& options) {
   };
   if (is_transfer_id(options.selector)) {
     verify_page(select_files(session, options, 1));
+  } else if (std::optional<QueryParameters> group = parse_group_selector(session, options.selector)) {
+    if (!group->contains("group") || group->contains("rank"))
+      throw UsageError("verify takes groups/GROUP or groups/GROUP/STEP");
+    group->emplace("limit", "0");
+    verify_page(session.client.get_json("/v1/groups", *group));
   } else {
     QueryParameters query = parse_selector(session, options.selector, options.filters);
     visit_pages(session.client, "/v1/files", query, [&](const Json& page) {

@@ -56,6 +56,29 @@ bool is_transfer_id(std::string_view text) {
   return text.size() == kTransferIdLength && text.find_first_not_of("0123456789abcdefABCDEF") == text.npos;
 }
 
+std::optional<QueryParameters> parse_group_selector(const ClientSession& session,
+                                                    const std::string& selector) {
+  const auto hides_groups = [](const NodeConfig& node) {
+    return to_lower_case(node.name) + '/' == kGroupPrefix;
+  };
+  if (session.node.role != Role::kArchive || !(selector + '/').starts_with(kGroupPrefix) ||
+      std::ranges::any_of(session.cluster.nodes, hides_groups))
+    return std::nullopt;
+  constexpr std::array kComponentNames = {"group", "step", "rank"};
+  QueryParameters query;
+  for (const Path& component : Path(selector.substr(std::min(selector.size(), kGroupPrefix.size())))) {
+    if (component.empty()) continue;
+    if (query.size() == kComponentNames.size() || component == "/" || selector.find("//") != selector.npos)
+      throw UsageError(fmt::format("selector '{}' is not of the form groups/GROUP/STEP/RANK", selector));
+    query.emplace(kComponentNames.at(query.size()), component);
+  }
+  if (query.contains("step") && !parse_step_selector(query["step"]))
+    throw UsageError(fmt::format("selector '{}': STEP must be latest, NUMBER or NUMBER@RUN_ID", selector));
+  if (query.contains("rank"))
+    query["rank"] = std::to_string(parse_option("RANK", query["rank"], parse_integer<std::uint32_t>));
+  return query;
+}
+
 QueryParameters parse_selector(ClientSession& session, const std::string& selector, QueryParameters filters) {
   constexpr std::array kComponentNames = {"node", "stream", "sequence", "name"};
   std::size_t index = session.node.role == Role::kOrbital ? 1 : 0;
@@ -80,6 +103,12 @@ QueryParameters parse_selector(ClientSession& session, const std::string& select
 
 QueryParameters parse_stream_selector(ClientSession& session, const std::string& selector,
                                       QueryParameters filters) {
+  if (const std::optional<QueryParameters> group = parse_group_selector(session, selector)) {
+    if (group->empty() || group->contains("rank"))
+      throw UsageError(fmt::format("selector '{}' must be groups/GROUP", selector));
+    filters.insert(group->begin(), group->end());
+    return filters;
+  }
   QueryParameters query = parse_selector(session, selector, std::move(filters));
   if (query.contains("sequence"))
     throw UsageError(fmt::format("selector '{}' names one file; `obt rm` deletes it", selector));
@@ -94,6 +123,17 @@ QueryParameters parse_stream_selector(ClientSession& session, const std::string&
 
 std::string resolve_transfer_id(ClientSession& session, const std::string& selector) {
   if (is_transfer_id(selector)) return selector;
+  if (std::optional<QueryParameters> query = parse_group_selector(session, selector)) {
+    const auto rank = query->extract("rank");
+    if (!rank) throw UsageError(fmt::format("selector '{}' must be groups/GROUP/STEP/RANK", selector));
+    query->emplace("usable", "true");
+    const Json page = session.client.get_json("/v1/groups", *query);
+    for (const Json& file : page["files"]) {
+      if (file["group"]["rank"].dump() == rank.mapped()) return file["id"];
+    }
+    throw Error(ErrorCode::kNotFound, "'{}' selects no file: the step has {} ranks", selector,
+                page["files"].size());
+  }
   const Json files =
       session.client.get_json("/v1/files", parse_selector(session, selector, {{"limit", "2"}}))["files"];
   if (files.size() == 1) return files.front()["id"];

@@ -27,7 +27,9 @@ std::string format_retention_rules(const Json& rules) {
       return rule[key].is_null() ? "(all)" : rule[key].get<std::string>();
     };
     const Json& age = rule["older_than_s"];
-    rows.push_back({format_name("node"), format_name("stream"), rule["keep"].dump(),
+    rows.push_back({format_name("node"),
+                    rule["group"].is_null() ? format_name("stream") : "groups/" + format_name("group"),
+                    rule["keep"].dump(),
                     age.is_null() ? "-" : format_duration(from_seconds(age.get<double>())),
                     rule["is_suspended"] == true ? "suspended" : "active"});
   }
@@ -57,7 +59,7 @@ ExitStatus run_retention_remove(ClientSession& session, const RetentionArguments
 }
 
 void add_scope_options(Command command, RetentionArguments& arguments) {
-  command.add_option("selector", &arguments.selector, "NODE or NODE/STREAM; by default all");
+  command.add_option("selector", &arguments.selector, "NODE, NODE/STREAM or groups/GROUP; by default all");
   command.add_option("--stream", &arguments.parameters["stream"], "Only this stream");
 }
 
@@ -66,7 +68,7 @@ void add_scope_options(Command command, RetentionArguments& arguments) {
 void add_retention_options(Command command, QueryParameters& parameters) {
   command
       .add_option("--keep,--keep-latest", &parameters["keep"],
-                  "Keep the newest N files of each stream (default: 1)")
+                  "Keep the newest N files of each stream, and N complete steps of each group (default: 1)")
       .set_value_name("N")
       .set_validator(parse_integer<std::uint64_t>);
   command

@@ -4,6 +4,7 @@
 #include "api/parameters.h"
 #include "programs/cli/commands.h"
 #include "programs/cli/file_selector.h"
+#include "programs/cli/group_commands.h"
 #include "programs/cli/node_text.h"
 #include "programs/cli/problem_text.h"
 #include "programs/cli/text_format.h"
@@ -74,6 +75,8 @@ void print_status_text(ApiClient& client, const StatusOptions& options) {
     fmt::print("\n{}", is_listed ? format_node_table(nodes, page["time"]) : format_node_digest(nodes));
   }
   fmt::print("{}", format_problems(page.value("problems", Json::array())));
+  if (const Json steps = page.value("group_steps", Json::array()); !steps.empty())
+    fmt::print("\nNewest steps of groups:\n{}", format_step_table(steps));
   if (has_two_tables) {
     query["state"] = "visible,refused,abandoned";
     if (page["counts"].contains("recovered")) query["state"] += ",recovered";
@@ -86,6 +89,8 @@ void print_status_text(ApiClient& client, const StatusOptions& options) {
 }
 
 ExitStatus run_status(ClientSession& session, const StatusOptions& options) {
+  if (const auto query = parse_group_selector(session, options.id); query && !query->contains("rank"))
+    return print_group_steps(session, *query, options.limit);
   if (!options.id.empty()) {
     const Json transfer = session.client.get_transfer(resolve_argument(session, options.id));
     session.print_result(transfer, format_transfer_details(transfer, session.node.name));
@@ -133,7 +138,8 @@ std::string format_event(const Json& event) {
       {{event["cursor"].dump(), event["final_time"].is_null() ? "-" : event["final_time"], event["state"],
         event["id"], event["node"], event["direction"], event["stream"], event["name"],
         "token=" + event.value("abandoned_by", event.value("submitted_by", "-")),
-        event.value("path", event["reason"])}});
+        event.value("path", event["reason"]).get<std::string>() +
+            (event.contains("completed_step") ? "  completes " + event.value("completed_step", "") : "")}});
 }
 
 // Prints the next page of events and returns its cursor.

@@ -1,5 +1,7 @@
 #include "programs/cli/submission_options.h"
 
+#include "api/parameters.h"
+
 namespace obt {
 namespace {
 
@@ -64,6 +66,35 @@ Submission SubmissionOptions::create_submission() const {
   submission.if_infeasible = parse_enum<InfeasiblePolicy, kInfeasiblePolicyNames>(if_infeasible);
   if (!deadline.empty()) submission.deadline = parse_option("--deadline", deadline, parse_deadline);
   return submission;
+}
+
+void GroupOptions::add_options(Command command) {
+  const auto add_option = [&](std::string name, const char* value_name, const char* description) {
+    std::optional<std::string>& value = values[name];
+    std::ranges::replace(name, '_', '-');
+    command.add_option("--" + name, &value, description).set_value_name(value_name);
+  };
+  add_option("group", "NAME", "Make it one rank of a step of this group, which may span satellites");
+  add_option("step", "N", "The step's number");
+  add_option("attempt", "N", "One more than that of the step that the job restored (default: 0)");
+  add_option("run_id", "ID", "Drawn by rank 0 at each launch; required for several ranks");
+  add_option("rank", "R", "Default: 0");
+  add_option("rank_count", "C", "The number of ranks that complete the step (default: 1)");
+  add_option("history_id", "ID", "Steps are ordered only within one history (default: none)");
+}
+
+std::optional<GroupMember> GroupOptions::create_member(std::uint32_t keep_latest) const try {
+  QueryParameters parameters;
+  for (const auto& [name, value] : values) {
+    // An unset shell variable must not make one rank a whole step.
+    if (value && value->empty()) throw Error(ErrorCode::kInvalidArgument, "{} is empty", name);
+    if (value) parameters[name] = *value;
+  }
+  std::optional<GroupMember> member = parse_group_member(parameters);
+  reject_keep_latest(member, keep_latest);
+  return member;
+} catch (const Error& error) {
+  throw UsageError(fmt::format("group options: {}", error.what()));
 }
 
 Json push_upload(ApiClient& client, const Upload& upload, Submission submission) {

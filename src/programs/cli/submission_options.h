@@ -18,6 +18,14 @@ struct SubmissionOptions {
   Submission create_submission() const;  // A relative deadline counts from this call.
 };
 
+// The options that make a push or a commit a member of a group.
+struct GroupOptions {
+  std::map<std::string, std::optional<std::string>> values;  // By the name of the API's parameter.
+
+  void add_options(Command command);
+  std::optional<GroupMember> create_member(std::uint32_t keep_latest) const;  // Throws UsageError.
+};
+
 // An empty submission.name is taken from the upload.
 Json push_upload(ApiClient& client, const Upload& upload, Submission submission);
 

@@ -20,6 +20,7 @@ constexpr Duration kAdmissionPollInterval = 50ms;
 
 struct SubmitOptions {
   SubmissionOptions common;
+  GroupOptions group;
   Path path;
   std::string name;
   std::string destinations;
@@ -42,6 +43,7 @@ struct SubmitOptions {
   Submission create_submission() const {
     Submission submission = common.create_submission();
     submission.name = name;
+    submission.group_member = group.create_member(submission.keep_latest);
     submission.idempotency_key = idempotency_key;
     return submission;
   }
@@ -209,6 +211,7 @@ void register_push(Command command) {
   command.add_option("path", &options.path, "A file, a directory, or - for standard input").set_required();
   options.add_options(command);
   options.common.add_push_options(command);
+  options.group.add_options(command);
   command.add_option("--name", &options.name,
                      "The name in the archive; by default the path's last component");
   command.set_footer(
@@ -219,8 +222,9 @@ void register_push(Command command) {
 void register_pull(Command command) {
   SubmitOptions& options = set_client_action(command, run_pull);
   command
-      .add_option("object", &options.name,
-                  "A shard, PREFIX/ for all below it, or objects/NODE/STREAM/SEQUENCE|latest")
+      .add_option(
+          "object", &options.name,
+          "A shard, PREFIX/ for all below it, objects/NODE/STREAM/SEQUENCE|latest, or groups/GROUP/STEP/RANK")
       .set_required();
   options.add_options(command);
   command

@@ -1,5 +1,6 @@
 #include "programs/cli/transfer_text.h"
 
+#include "programs/cli/group_commands.h"
 #include "programs/cli/text_format.h"
 
 namespace obt {
@@ -95,6 +96,12 @@ std::string format_transfer_details(const Json& transfer, const std::string& nod
   const WallTime now = get_node_time(transfer);
   std::vector<TableRow> rows;
   for (const char* key : {"id", "node", "direction", "stream", "name"}) rows.push_back({key, transfer[key]});
+  if (const Json member = transfer.value("group", Json()); !member.is_null()) {
+    rows.push_back({"group", fmt::format("{}, step {}, attempt {}, rank {} of {}", member.value("name", ""),
+                                         member["step"].dump(), member["attempt"].dump(),
+                                         member["rank"].dump(), member["rank_count"].dump())});
+  }
+  if (transfer.contains("group_step")) rows.push_back({"step", format_step_state(transfer["group_step"])});
   rows.push_back({"size", format_size(transfer["size_bytes"])});
   if (transfer.value("compression_ratio", 1.0) > 1)
     rows.push_back({"compressed", describe_compression(transfer)});

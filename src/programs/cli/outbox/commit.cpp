@@ -146,6 +146,7 @@ std::optional<OutboxEntry> try_commit(CheckpointOutbox& outbox, CommitRequest re
   FileSystem& file_system = outbox.get_file_system();
   const std::vector<TarEntry> source_entries = list_source(file_system, request);
   OutboxRecord record{request.name, request.source_path, request.idempotency_key};
+  record.group_member = request.group_member;
   for (const TarEntry& entry : source_entries) {
     record.size_bytes += entry.size_bytes;
     if (entry.is_executable) record.executable_paths.push_back(entry.path);
@@ -154,10 +155,12 @@ std::optional<OutboxEntry> try_commit(CheckpointOutbox& outbox, CommitRequest re
       record, request.limit_bytes.value_or(file_system.get_available_bytes(outbox.get_directory())),
       request.keep_latest);
   if (!reservation) return std::nullopt;
-  const bool should_copy =
-      request.capture_mode == CaptureMode::kAutomatic
-          ? reservation->is_source_known || !has_step_counter(request.source_path.filename())
-          : request.capture_mode == CaptureMode::kCopy;
+  const bool is_name_reused =
+      reservation->is_source_known || !has_step_counter(request.source_path.filename());
+  const bool should_copy = request.capture_mode == CaptureMode::kAutomatic
+                               ? is_name_reused
+                               : request.capture_mode == CaptureMode::kCopy;
+  reservation->entry.record.has_reused_links = is_name_reused && !should_copy;
   try {
     Capture capture(file_system, request.source_path, outbox.get_data_path(reservation->entry.index));
     for (const TarEntry& entry : source_entries) capture.add_entry(entry, should_copy);

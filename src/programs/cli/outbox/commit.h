@@ -20,6 +20,7 @@ struct CommitRequest {
   std::optional<std::uint64_t> limit_bytes;  // Default: the free space of the outbox's file system.
   std::uint32_t keep_latest = 0;             // As in CheckpointOutbox::reserve_entry().
   std::string idempotency_key;               // The checksum is appended. Default: random.
+  std::optional<GroupMember> group_member;
   // Called between the phases, when the job may delete the source. It may throw to cancel the commit.
   std::function<void(const OutboxEntry&)> handle_capture = [](const OutboxEntry&) {};
 };

@@ -57,6 +57,7 @@ std::optional<CheckpointOutbox::DrainResult> Drainer::drain_entry() {
     // Otherwise the node applies keep_latest, and only to pushes that have not started.
     if (failure_ && options_.keep_latest > 0 && failure_->index > 0)
       outbox_.supersede_entries(options_.keep_latest);
+    if (failure_ && failure_->is_node_unavailable) outbox_.copy_reused_links();
     const CheckpointOutbox::DrainResult result =
         outbox_.drain_first_entry(std::bind_front(&Drainer::push_entry, this));
     failure_.reset();
@@ -73,6 +74,8 @@ void Drainer::push_entry(const OutboxEntry& entry, const Upload* upload) {
                       explain_entry_state(entry));
   Submission submission = options_.create_submission();
   submission.idempotency_key = entry.record.idempotency_key;
+  submission.group_member = entry.record.group_member;
+  reject_keep_latest(submission.group_member, submission.keep_latest);
   if (submission.keep_latest > 0 && !is_resumable_name(entry.record.name)) {
     const Json page = session_.client.get_json(
         "/v1/status",
@@ -99,6 +102,7 @@ void Drainer::record_failure(const std::runtime_error& error, MonotonicTime star
   Failure failure{.status = code == ErrorCode::kStorageExhausted ? ExitStatus::kRefused : ExitStatus::kError,
                   .message = error.what(),
                   .index = entry ? entry->index : 0,
+                  .is_node_unavailable = code == ErrorCode::kUnavailable,
                   .retry_delay = 1s};
   if (failure_ && failure_->index == failure.index && code != ErrorCode::kUnavailable)
     failure.retry_delay = std::min(2 * failure_->retry_delay, kMaximumDelay);

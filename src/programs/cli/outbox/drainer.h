@@ -21,6 +21,7 @@ class Drainer {
     ExitStatus status;
     std::string message;
     std::uint64_t index;
+    bool is_node_unavailable;
     Duration retry_delay;
     MonotonicTime retry_time;
   };

@@ -161,7 +161,9 @@ CheckpointOutbox::DrainResult CheckpointOutbox::drain_first_entry(const EntryHan
 
 std::vector<OutboxEntry> CheckpointOutbox::supersede_entries(std::uint32_t keep_latest) {
   std::vector<OutboxEntry> entries = list_entries();
-  std::erase_if(entries, std::not_fn(is_committed));
+  std::erase_if(entries, [](const OutboxEntry& entry) {
+    return !is_committed(entry) || has_other_ranks(entry.record.group_member);
+  });
   if (keep_latest == 0 || entries.size() <= keep_latest) return {};
   std::uint64_t resumable_index = 0;
   for (const OutboxEntry& entry : entries)
@@ -189,6 +191,42 @@ std::vector<OutboxEntry> CheckpointOutbox::supersede_entries(std::uint32_t keep_
     superseded_entries.push_back(*std::move(entry));
   }
   return superseded_entries;
+}
+
+void CheckpointOutbox::copy_reused_links() {
+  for (const OutboxEntry& candidate : list_entries()) {
+    if (!candidate.record.has_reused_links) continue;
+    const std::optional<FileDescriptor> entry_lock = try_lock_entry(candidate.index);
+    std::optional<OutboxEntry> entry = read_entry(candidate.index, !entry_lock);
+    if (!entry_lock || !entry || !is_committed(*entry) || !entry->record.has_reused_links) continue;
+    const Path copy_path = get_entry_path(entry->index) / "copy";
+    try {
+      replace_links(get_data_path(entry->index), copy_path);
+    } catch (const Error&) {  // The links are as valid as before.
+      file_system_.remove_path(copy_path);
+    }
+    entry->record.has_reused_links = false;
+    write_record(*entry);
+  }
+}
+
+void CheckpointOutbox::replace_links(const Path& path, const Path& copy_path) {
+  const FileStatus status = file_system_.get_status(path).value_or(FileStatus());
+  if (status.is_directory) {
+    for (const std::string& name : file_system_.list_directory(path)) replace_links(path / name, copy_path);
+  }
+  if (status.is_directory || status.link_count == 1) return;
+  file_system_.remove_path(copy_path);
+  const auto source = file_system_.open_file(path, OpenMode::kRead, CacheMode::kBuffered);
+  const auto copy = file_system_.open_file(copy_path, OpenMode::kCreateExclusive, CacheMode::kBuffered);
+  const Buffer buffer = Buffer::allocate(kMebibyte);
+  for (std::uint64_t offset = 0; const std::size_t size = source->read_at(offset, buffer.get_view());
+       offset += size)
+    copy->write_at(offset, buffer.get_view().first(size));
+  copy->sync_data();
+  file_system_.rename_path(copy_path, path, RenameMode::kReplace);
+  // The job may overwrite the old file now, so a power loss must not bring its link back.
+  file_system_.sync_directory(path.parent_path());
 }
 
 OutboxEntry CheckpointOutbox::discard_entry(std::uint64_t index) {

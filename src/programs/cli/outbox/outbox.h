@@ -10,6 +10,7 @@
 
 #include "base/core/fields.h"
 #include "base/platform/file_descriptor.h"
+#include "format/manifest/group_member.h"
 #include "programs/cli/upload.h"
 
 namespace obt {
@@ -23,7 +24,10 @@ struct OutboxRecord {
   bool is_superseded = false;
   std::string failure;                        // Of the last attempt to push it.
   std::vector<std::string> executable_paths;  // A later chmod of the source also reaches its links.
-  OBT_FIELDS(name, source_path, idempotency_key, size_bytes, crc64, is_superseded, failure, executable_paths)
+  std::optional<GroupMember> group_member;
+  bool has_reused_links = false;  // It links to files whose name the job seems to reuse.
+  OBT_FIELDS(name, source_path, idempotency_key, size_bytes, crc64, is_superseded, failure, executable_paths,
+             group_member, has_reused_links)
 };
 
 // A job cannot resume from an entry with the other names, so those supersede no checkpoint that it needs.
@@ -78,8 +82,11 @@ class CheckpointOutbox {
   // Passes the lowest entry to handle_entry(), and removes it unless that throws.
   DrainResult drain_first_entry(const EntryHandler& handle_entry);
   // Frees the data of all but the newest keep_latest committed entries, except one that is being pushed
-  // and the newest resumable one.
+  // and the newest resumable one. It ignores the members of groups with several ranks.
   std::vector<OutboxEntry> supersede_entries(std::uint32_t keep_latest);
+  // Replaces the links of each entry with has_reused_links by copies. Otherwise the job's next save would
+  // have to wait for that copy.
+  void copy_reused_links();
   OutboxEntry discard_entry(std::uint64_t index);
   // Returns the stream of the first call, so that drainers cannot split the entries between streams.
   std::string bind_stream(const std::string& stream);
@@ -100,6 +107,7 @@ class CheckpointOutbox {
   std::optional<OutboxEntry> read_entry(std::uint64_t index, bool has_other_owner) const;
   std::vector<OutboxEntry> read_entries(const Listing& listing) const;
   void write_record(const OutboxEntry& entry);
+  void replace_links(const Path& path, const Path& copy_path);
   bool remember_source(const std::string& source_path);
   Upload open_data(const OutboxEntry& entry) const;
   Upload open_verified_data(const OutboxEntry& entry) const;

@@ -2,6 +2,7 @@
 #include <csignal>
 #include <thread>
 
+#include "api/transfer_json.h"
 #include "base/platform/posix_file_system.h"
 #include "programs/cli/commands.h"
 #include "programs/cli/outbox/commit.h"
@@ -13,6 +14,7 @@ namespace {
 
 struct CommitOptions {
   CommitRequest request;
+  GroupOptions group;
   Path outbox_directory;
   bool should_copy = false;
   bool should_link = false;
@@ -26,7 +28,9 @@ struct OutboxCommandOptions {
 };
 
 Json describe_entry_fields(const OutboxEntry& entry) {
-  return {{"index", entry.index}, {"name", entry.record.name}, {"size_bytes", entry.record.size_bytes}};
+  Json fields{{"index", entry.index}, {"name", entry.record.name}, {"size_bytes", entry.record.size_bytes}};
+  if (entry.record.group_member) fields["group"] = describe_group_member(*entry.record.group_member);
+  return fields;
 }
 
 void print_commit_event(bool use_json, std::string_view event, const OutboxEntry& entry) {
@@ -42,6 +46,7 @@ ExitStatus run_commit(const GlobalOptions& global_options, const CommitOptions& 
   std::signal(SIGPIPE, SIG_IGN);
   const auto print_event = std::bind_front(print_commit_event, global_options.use_json);
   CommitRequest request = options.request;
+  request.group_member = options.group.create_member(request.keep_latest);
   if (options.should_copy) request.capture_mode = CaptureMode::kCopy;
   if (options.should_link) request.capture_mode = CaptureMode::kLink;
   if (!options.limit.empty()) request.limit_bytes = parse_option("--limit", options.limit, parse_byte_size);
@@ -144,6 +149,7 @@ void register_commit_command(Command root) {
   command.add_option("--keep-latest", &options.request.keep_latest, "Supersede all but the newest N entries")
       .set_value_name("N")
       .set_range(1, 1'000'000);
+  options.group.add_options(command);
   command.set_footer(
       "Prints `captured` once the job may delete the path, and `committed` once the entry is durable.\n"
       "Example: obt commit output/step-500 --outbox output/outbox");

@@ -136,8 +136,7 @@ void register_watch_command(Command root) {
   command.add_option("--timeout", &options.timeout, "Before the exit, retry a failed push for this long")
       .set_value_name("DURATION");
   command.set_footer(
-      "Without --outbox, it pushes only what is provably whole and has a new, higher step. It names the "
-      "rest.\n"
+      "Without --outbox, it pushes what is provably whole and has a new, higher step, and names the rest.\n"
       "Example: obt watch /train/output --stream checkpoints --framework huggingface --node sat-01");
 }
 

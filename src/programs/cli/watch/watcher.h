@@ -65,9 +65,8 @@ class Watcher {
   CheckpointOutbox& outbox_;
   std::vector<Checkpoint> checkpoints_;
   std::vector<WatchRecord> records_;
-  std::map<std::string, Report> reports_;  // By name.
-  std::map<std::string, std::pair<std::set<std::uint64_t>, std::uint64_t>>
-      checksums_;  // With stamps, by name.
+  std::map<std::string, Report> reports_;                                               // By name.
+  std::map<std::string, std::pair<std::set<std::uint64_t>, std::uint64_t>> checksums_;  // With stamps.
 };
 
 }  // namespace obt

@@ -44,7 +44,7 @@ std::optional<Reason> ReplyTable::find_missing_object_reason(const CustodyEntry&
     return std::nullopt;
   return Reason{ReasonCode::kObjectMissing,
                 fmt::format("the object \"{}\" does not exist in the archive{}", reply->name,
-                            parse_restore_path(reply->name)
+                            parse_restore_request(reply->name)
                                 ? "; abandon the pull, and pull a file that `obt ls` lists there"
                                 : "")};
 }

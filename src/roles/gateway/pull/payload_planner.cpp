@@ -101,6 +101,7 @@ std::optional<Content> PayloadPlanner::find_content(const PlannedPull& pull) con
       return pull.failure_count < kMaximumEncodingFailures ? std::nullopt : std::optional(content);
     if (!task.base || !pull.plan.is_base_assumed) {
       content = *encoded;
+      content.group_member = pull.file.group_member;  // Equal files of several steps share an encoding.
     } else if (encoded->base && content.compression == Compression::kBlocks &&
                content.verbatim_bytes == encoded->verbatim_bytes &&
                is_notably_smaller(encoded->payload_bytes, content.payload_bytes)) {

@@ -14,7 +14,8 @@ std::optional<Content> find_published_push(const PublishedFiles& files, const Re
                  .payload_bytes = pushed.size_bytes,
                  .payload_sha256 = pushed.sha256,
                  .origin = format_file_key(*file),
-                 .can_be_base = pushed.can_be_base || pushed.base};
+                 .can_be_base = pushed.can_be_base || pushed.base,
+                 .group_member = path.step_rank ? pushed.group_member : std::nullopt};
 }
 
 }  // namespace obt

@@ -58,7 +58,7 @@ ShardServer::ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& repli
   ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
     unavailable_ids_.erase(entry.id);
     record_store_result(entry, std::nullopt);
-    if (entry.direction == Direction::kPull && entry.manifest && parse_restore_path(entry.manifest->name))
+    if (entry.direction == Direction::kPull && entry.manifest && parse_restore_request(entry.manifest->name))
       claim_collection_.schedule_attempt(kClaimCollectionDelay);
   });
 }
@@ -135,8 +135,10 @@ void ShardServer::claim_restored_files(std::span<IssuedTicket> tickets, RestoreC
 
 std::optional<Content> ShardServer::find_content(const Manifest& request) const {
   try {
-    if (const std::optional<RestorePath> path = parse_restore_path(request.name))
-      return find_published_push(get_published_files(), *path);
+    if (const std::optional<RestorePath> path = parse_restore_request(request.name)) {
+      std::optional<Content> file = find_published_push(get_published_files(), *path);
+      if (file || !path->step_rank) return file;  // Release 0.4.0 stored shards with a rank's path.
+    }
     return find_shard(get_object_store(), request.name, summaries_.get_payload_version(request.orbital_node));
   } catch (const Error& error) {
     if (!is_shard_lost(error)) throw;
@@ -155,7 +157,7 @@ void ShardServer::issue_reply(CustodyEntry& entry, const Ticket& ticket, const I
   const std::optional<PlannedPull> planned_pull = find_planned_pull(record);
   if (planned_pull) payloads_.set_plan(entry, *planned_pull);
   const bool needs_lookup =
-      planned_pull || entry.manifest->offered_base || parse_restore_path(entry.manifest->name);
+      planned_pull || entry.manifest->offered_base || parse_restore_request(entry.manifest->name);
   sign_reply(entry, ticket, planned_pull ? std::nullopt : record.content,
              needs_lookup ? LookupState::kPending : LookupState::kComplete);
   if (entry.find_content() == nullptr) {
@@ -383,7 +385,7 @@ void ShardServer::run_lookup(const Manifest& request, Lookup& lookup) const {
     return;
   }
   lookup.content = request.content ? request.content : find_content(request);
-  const std::optional<RestorePath> path = parse_restore_path(request.name);
+  const std::optional<RestorePath> path = parse_restore_request(request.name);
   if (!lookup.content && path && !get_published_files().find_push(*path))
     lookup.state = LookupState::kUnknownPush;
 }

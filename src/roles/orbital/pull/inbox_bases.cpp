@@ -102,7 +102,7 @@ InboxBases::InboxBases(const PublisherEnvironment& environment, InboxSpace& spac
 
 void InboxBases::offer_base(Manifest& request) const {
   std::vector<HeldBase> bases;
-  if (const std::optional<RestorePath> path = parse_restore_path(request.name)) {
+  if (const std::optional<RestorePath> path = parse_restore_request(request.name)) {
     bases = space_.list_restored_checkpoints();
     for (const auto& [base, copy_path] : list_copies_()) {
       bases.push_back(

@@ -48,6 +48,7 @@ void PushIntake::begin_push(const Submission& submission, const std::function<vo
                       .is_directory = submission.is_directory,
                       .payload_bytes = is_admitted_by_payload(submission, manifest) ? 0 : size_bytes,
                       .segment_bytes = select_segment_bytes(context_, context_.self, Direction::kPush)};
+  manifest.content->group_member = submission.group_member;
   if (refuse_if_infeasible(manifest, callback)) return;
   const auto grant_callback = [=, this] { callback(start_upload(submission, manifest)); };
   request_storage({manifest, context_.get_time(), grant_callback, callback, submission,

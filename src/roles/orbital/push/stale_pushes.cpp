@@ -31,7 +31,8 @@ StalePushes::StalePushes(Ledger& ledger, AbandonHandler abandon_push)
 }
 
 void StalePushes::add_push(const CustodyEntry& entry) {
-  if (entry.direction == Direction::kPush && entry.manifest && queues_.contains(entry.manifest->stream))
+  if (entry.direction == Direction::kPush && entry.manifest && queues_.contains(entry.manifest->stream) &&
+      !(entry.manifest->content && has_other_ranks(entry.manifest->content->group_member)))
     queues_.at(entry.manifest->stream).emplace(entry.submission_index, entry.id);
 }
 
