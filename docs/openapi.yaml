@@ -68,6 +68,7 @@ paths:
         - $ref: "#/components/parameters/stream"
         - {name: node, in: query, schema: {type: string}, description: The destination; required on an archive node.}
         - {name: prefix, in: query, schema: {type: string, example: corpus/}, description: The shard appears under its name without this prefix; by default under its last component.}
+        - $ref: "#/components/parameters/prefetch"
         - $ref: "#/components/parameters/deadline"
         - $ref: "#/components/parameters/if_infeasible"
         - $ref: "#/components/parameters/priority"
@@ -75,12 +76,15 @@ paths:
       responses: *submission_responses
   /v1/data_sets:
     post:
-      summary: Request every shard below the prefix `name`, which ends with a slash, on an archive node.
-      description: An error may come with `pull_counts` and `transfers`, which then say what was accepted.
+      summary: Request every shard below the prefix `name`, which ends with a slash.
+      description: >-
+        An error may come with `pull_counts` and `transfers`, which then say what was accepted. An orbital node returns
+        the one transfer PREFIX/*, which becomes the pull of the last shard.
       parameters:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/stream"
-        - {name: nodes, in: query, required: true, schema: {type: string}, description: "At most 256 destinations, separated by commas."}
+        - {name: nodes, in: query, schema: {type: string}, description: "Required on an archive node: at most 256 destinations, separated by commas."}
+        - $ref: "#/components/parameters/prefetch"
         - {name: limit, in: query, schema: {type: integer, default: 10000}, description: "If there are more pulls, `transfers` has only the refusals. 0: no limit."}
         - $ref: "#/components/parameters/deadline"
         - $ref: "#/components/parameters/if_infeasible"
@@ -120,9 +124,10 @@ paths:
         default: *error
   /v1/shards:
     get:
-      summary: The shards in the order of their names, on an archive node.
+      summary: The shards in the order of their names. An orbital node asks the archive, and omits `payload_bytes` and `put_time`.
       parameters:
         - {name: prefix, in: query, schema: {type: string}}
+        - {name: wait, in: query, schema: {type: string, example: 1h}, description: "On an orbital node, which takes only this and `prefix`: how long to wait for a contact before 503."}
         - {name: name, in: query, schema: {type: string}, description: Only this shard. 404 if it does not exist.}
         - {name: deleted, in: query, schema: {type: boolean}, description: "List the deletions instead, oldest first, with `deletion_time`."}
         - {name: verify, in: query, schema: {type: boolean}, description: "With `name`: read all of the shard's stored data. 404 if that is lost or damaged."}
@@ -491,6 +496,7 @@ components:
       in: query
       schema: {type: boolean, default: false}
       description: The body is a directory, as a tar archive of regular files and directories.
+    prefetch: {name: prefetch, in: query, schema: {type: string, example: 20GB}, description: The most that the stream may have in the inbox or under way. It excludes `deadline`.}
     deadline: {name: deadline, in: query, schema: {type: string, format: date-time}}
     if_infeasible: {name: if_infeasible, in: query, schema: {type: string, enum: [queue, refuse], default: queue}}
     priority: {name: priority, in: query, schema: {type: integer, format: int32, default: 0}}
@@ -545,6 +551,7 @@ components:
         stream: {type: string}
         name: {type: string}
         prefix: {type: string, description: The part of a pull's name that its path omits; only if it was requested.}
+        prefetch_bytes: {type: integer, format: int64, description: Of a pull that was requested with `prefetch`.}
         size_bytes: {type: integer, format: int64, nullable: true, description: Null until the archive answers a pull.}
         sha256: {type: string, nullable: true, description: Null until the content is known.}
         state: {type: string, enum: [queued, active, failed, visible, refused, abandoned, recovered]}

@@ -38,6 +38,7 @@ class Transfer(TypedDict):
     sequence: NotRequired[int]
     path: NotRequired[str]
     is_deleted: NotRequired[bool]
+    prefetch_bytes: NotRequired[int]
     cursor: NotRequired[int]
     destination: NotRequired[str]
 
@@ -128,6 +129,7 @@ class Client:
         deadline: Duration | None = None,
         if_infeasible: Literal["queue", "refuse"] | None = None,
         idempotency_key: str | None = None,
+        prefetch: int | str | None = None,
         wait: bool = False,
         timeout: Duration | None = None,
     ) -> Transfer:
@@ -140,6 +142,7 @@ class Client:
             deadline=deadline,
             if_infeasible=if_infeasible,
             idempotency_key=idempotency_key,
+            prefetch=prefetch,
             wait=wait,
             timeout=timeout,
         )

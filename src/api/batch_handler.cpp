@@ -94,7 +94,8 @@ struct ReplyList : std::enable_shared_from_this<ReplyList> {
 
 BatchItem parse_item(const ApiCall& call, QueryParameters parameters) {
   std::erase_if(parameters, [](const auto& parameter) { return parameter.second.empty(); });
-  check_parameter_names(parameters, list_push_parameters({"direction", "content", "node", "prefix"}));
+  check_parameter_names(parameters,
+                        list_push_parameters({"direction", "content", "node", "prefix", "prefetch"}));
   const auto direction = parse_parameter(parameters, "direction", parse_enum<Direction, kDirectionNames>);
   BatchItem item{.submission = read_submission(call, parameters, direction)};
   validate_stream_name(item.submission.stream);

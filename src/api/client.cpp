@@ -54,6 +54,11 @@ HttpCall create_text_post(HttpTarget target, const std::string& text) {
 
 }  // namespace
 
+HttpEndpoint load_endpoint(const ClusterConfig& cluster, const NodeConfig& node) {
+  return {"node " + node.name, node.get_api_url(), load_client_token(cluster, node),
+          find_ca_bundle(cluster, node)};
+}
+
 std::string format_dashboard_url(const ClusterConfig& cluster, const NodeConfig& node) {
   return fmt::format("{}/#token={}", node.get_api_url(), load_client_token(cluster, node));
 }
@@ -61,9 +66,7 @@ std::string format_dashboard_url(const ClusterConfig& cluster, const NodeConfig&
 ApiClient::ApiClient(const ClusterConfig& cluster, const NodeConfig& node)
     : cluster_(cluster),
       is_proxied_(!node.api_url.empty()),
-      http_({"node " + node.name, node.get_api_url(), load_client_token(cluster, node),
-             find_ca_bundle(cluster, node)},
-            kUploadTimeout) {}
+      http_(load_endpoint(cluster, node), kUploadTimeout) {}
 
 void ApiClient::set_cancellation_check(std::function<bool()> is_cancelled) {
   http_.set_cancellation_check(std::move(is_cancelled));

@@ -8,6 +8,8 @@
 
 namespace obt {
 
+// Takes the token from OBT_TOKEN and the CA from OBT_CA_BUNDLE, or else from the node's key directory.
+HttpEndpoint load_endpoint(const ClusterConfig& cluster, const NodeConfig& node);
 // The token is in the fragment, which a browser does not send.
 std::string format_dashboard_url(const ClusterConfig& cluster, const NodeConfig& node);
 
@@ -32,7 +34,6 @@ struct ProxyUnavailableError : Error {
 // unreachable or the connection breaks. A refusal is not an error: it is a transfer in state "refused".
 class ApiClient {
  public:
-  // Takes the token from OBT_TOKEN and the CA from OBT_CA_BUNDLE, or else from the node's key directory.
   ApiClient(const ClusterConfig& cluster, const NodeConfig& node);
 
   // Polled at least once a second during a request. Returning true ends the request with kUnavailable.

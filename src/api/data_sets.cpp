@@ -6,6 +6,7 @@
 #include "archive/shards/shard_names.h"
 #include "archive/status/status_text.h"
 #include "base/config/csv_table.h"
+#include "roles/common/pull/messages.h"
 #include "roles/gateway/pull/data_set.h"
 
 namespace obt {
@@ -125,6 +126,28 @@ void append_transfers(const ApiCall& call, const DataSetRequest& request, const 
   }
 }
 
+// The node lists the prefix in its next contact.
+HttpResponse pull_prefix_in_orbit(const ApiCall& call, const Submission& submission) {
+  if (call.query.contains("nodes"))
+    throw Error(ErrorCode::kInvalidArgument, "only an archive node takes the parameter nodes");
+  validate_object_name(submission.name.substr(0, submission.name.size() - 1));
+  require_record_space(call, /*pull_count=*/1);
+  call.node.get_catalog().load_idempotency_key(submission.idempotency_key);
+  TransferStatus status = call.request_status([&](Engine& engine, const auto&... callbacks) {
+    engine.submit_pull(call.node.get_self().id, submission, callbacks...);
+  });
+  if (status.stream != submission.stream || status.name.substr(0, status.prefix_bytes) != submission.name) {
+    throw Error(ErrorCode::kAlreadyExists,
+                "idempotency_key '{}' belongs to transfer {}, which has a different stream or prefix",
+                get_parameter(call.query, "idempotency_key"), to_string(status.id));
+  }
+  mark_vanished_file(call, status);
+  JsonWriter document;
+  document.add_field("pull_counts", Json::object());
+  document.add_field("transfers", std::vector{describe_transfer(status, call.get_name_lookup(), call.token)});
+  return make_json_response(document);
+}
+
 }  // namespace
 
 std::optional<TransferStatus> find_waiting_pull(const ApiCall& call, const TransferId& id) {
@@ -179,10 +202,17 @@ HttpResponse pull_data_set(const ApiCall& call) {
   if (!prefix.ends_with('/'))
     throw Error(ErrorCode::kInvalidArgument, "name='{}' does not end with '/'", prefix);
   validate_stream_name(request.submission.stream);
+  if (call.node.get_self().role == Role::kOrbital) return pull_prefix_in_orbit(call, request.submission);
   std::vector<NodeId> nodes = parse_destinations(call);
+  require_prefetch_support(call, request.submission, nodes);
   ObjectStore& store = *call.node.get_archive().get_object_store();
   const std::vector<ShardEntry> shards = list_shards(store, prefix);
   if (shards.empty()) throw Error(ErrorCode::kNotFound, "the archive has no shard below {}", prefix);
+  for (const ShardEntry& shard : shards) {
+    if (const auto refusal =
+            find_prefetch_refusal(shard.object, shard.content.size_bytes, request.submission.prefetch_bytes))
+      throw Error(ErrorCode::kInvalidArgument, "{}", refusal->text);
+  }
   const std::size_t limit = get_integer_parameter<std::size_t>(call.query, "limit", kDefaultPageSize);
   const bool lists_transfers = limit == 0 || shards.size() * nodes.size() <= limit;
 

@@ -96,6 +96,7 @@ QueryParameters format_submission(const Submission& submission) {
        std::string(kInfeasiblePolicyNames.at(static_cast<std::size_t>(submission.if_infeasible)))},
       {"priority", std::to_string(submission.priority)},
       {"keep_latest", submission.keep_latest > 0 ? std::to_string(submission.keep_latest) : ""},
+      {"prefetch", submission.prefetch_bytes > 0 ? std::to_string(submission.prefetch_bytes) : ""},
       {"idempotency_key", submission.idempotency_key}};
   if (const std::optional<GroupMember>& member = submission.group_member) {
     query.insert({{"group", member->group},
@@ -131,6 +132,15 @@ Submission parse_submission(const QueryParameters& query) {
     submission.prefix_bytes = prefix.size();
   }
   if (query.contains("deadline")) submission.deadline = parse_parameter(query, "deadline", parse_time);
+  if (query.contains("prefetch")) {
+    submission.prefetch_bytes = parse_parameter(query, "prefetch", parse_byte_size);
+    if (submission.prefetch_bytes == 0)
+      throw Error(ErrorCode::kInvalidArgument, "prefetch=0 is invalid: it must hold the largest shard");
+    if (submission.deadline) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  "prefetch excludes a deadline, because the job's deletions decide when a pull begins");
+    }
+  }
   if (query.contains("if_infeasible")) {
     submission.if_infeasible =
         parse_parameter(query, "if_infeasible", parse_enum<InfeasiblePolicy, kInfeasiblePolicyNames>);

@@ -1,10 +1,13 @@
 // Requests for the shards in an archive node's store.
+#include <thread>
+
 #include "api/authorization.h"
 #include "api/handlers.h"
 #include "api/upload_permit.h"
 #include "archive/shards/shard_recompression.h"
 #include "format/manifest/restore_path.h"
 #include "roles/gateway/pull/shard_collector.h"
+#include "roles/orbital/pull/shard_lister.h"
 
 namespace obt {
 namespace {
@@ -88,6 +91,42 @@ HttpResponse list_deleted_shards(const ApiCall& call) {
   return make_shard_listing({}, std::move(shards), std::move(deletion_times));
 }
 
+// `wait` limits only the time in which the archive cannot answer.
+HttpResponse list_shards_in_orbit(const ApiCall& call) {
+  constexpr Duration kMaximumCheckInterval = 100ms;
+  check_parameter_names(call.query, {"prefix", "wait"});
+  const std::string prefix = get_parameter(call.query, "prefix");
+  validate_object_name(prefix + '*');
+  Duration remaining = call.query.contains("wait") ? parse_parameter(call.query, "wait", parse_duration) : 0s;
+  std::shared_ptr<const ShardListing> listing;
+  for (Duration elapsed = 0s;;) {
+    std::optional<Reason> wait_reason;
+    call.node.run_on_engine([&](Engine& engine) {
+      if (!listing) listing = engine.begin_shard_listing(prefix);
+      if (!listing->is_complete) wait_reason = listing->wait_reason;
+    });
+    if (!wait_reason) break;
+    const Duration interval = std::clamp<Duration>(elapsed / 8, 1ms, kMaximumCheckInterval);
+    if (wait_reason->code != ReasonCode::kWaitingForReply) remaining -= interval;
+    if (remaining < 0s || !call.request.is_connected())
+      throw Error(ErrorCode::kUnavailable, "cannot list the shards now: {}", wait_reason->text);
+    std::this_thread::sleep_for(interval);
+    elapsed += interval;
+  }
+  return {.write_body = [listing](const ByteSink& sink) {
+    const auto describe_element = [&](std::size_t index) {
+      const ShardSummary& shard = listing->shards[index];
+      JsonWriter element;
+      element.add_field("object", listing->prefix + shard.name);
+      element.add_field("size_bytes", shard.size_bytes);
+      element.add_field("sha256", format_hex(shard.sha256));
+      element.add_field("is_directory", shard.is_directory);
+      return element;
+    };
+    JsonWriter().write_with_array("shards", listing->shards.size(), describe_element, sink);
+  }};
+}
+
 }  // namespace
 
 HttpResponse put_shard(const ApiCall& call) {
@@ -122,6 +161,7 @@ HttpResponse put_shard(const ApiCall& call) {
 }
 
 HttpResponse show_shards(const ApiCall& call) {
+  if (call.node.get_self().role == Role::kOrbital) return list_shards_in_orbit(call);
   if (get_boolean_parameter(call.query, "deleted")) return list_deleted_shards(call);
   if (get_boolean_parameter(call.query, "verify")) return verify_shard(call);
   std::vector<ShardEntry> shards = call.query.contains("name")

@@ -94,8 +94,22 @@ std::optional<Sha256Digest> find_shard_digest(const ApiCall& call, const std::st
 
 }  // namespace
 
+void require_prefetch_support(const ApiCall& call, const Submission& submission,
+                              std::span<const NodeId> destinations) {
+  if (submission.prefetch_bytes == 0 || call.node.get_self().role != Role::kArchive) return;
+  for (const NodeSummary& summary : call.get_snapshot().nodes) {
+    if (summary.payload_version == 0 && summary.node != call.node.get_self().id &&
+        std::ranges::count(destinations, summary.node) > 0) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  "node {} runs obt {}, which ignores prefetch: upgrade it first",
+                  call.get_name_lookup()(summary.node), summary.version);
+    }
+  }
+}
+
 void prepare_pull(const ApiCall& call, Submission& submission, NodeId destination) {
   validate_object_name(submission.name);
+  require_prefetch_support(call, submission, {&destination, 1});
   const bool is_gateway = call.node.get_self().role == Role::kArchive;
   const std::optional<TransferStatus> pull = find_repeated_pull(call, submission, destination);
   if (pull) check_same_submission(*pull, Direction::kPull, submission);
@@ -123,6 +137,8 @@ Submission read_submission(const ApiCall& call, const QueryParameters& parameter
     throw Error(ErrorCode::kInvalidArgument, "keep_latest applies only to pushes");
   if (direction == Direction::kPull && submission.group_member)
     throw Error(ErrorCode::kInvalidArgument, "group applies only to pushes: pull groups/GROUP/STEP/RANK");
+  if (direction == Direction::kPush && submission.prefetch_bytes > 0)
+    throw Error(ErrorCode::kInvalidArgument, "prefetch applies only to pulls");
   submission.token_name = call.token.name;
   submission.stream_prefixes = call.token.stream_prefixes;
   if (!submission.idempotency_key.empty() && call.node.get_self().role != Role::kArchive) {

@@ -48,6 +48,7 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
   if (status.prefix_bytes > 0) transfer.add_field("prefix", status.name.substr(0, status.prefix_bytes));
   if (content && content->group_member)
     transfer.add_field("group", describe_group_member(*content->group_member));
+  if (status.prefetch_bytes > 0) transfer.add_field("prefetch_bytes", status.prefetch_bytes);
   transfer.add_field("size_bytes", content ? std::optional(content->size_bytes) : std::nullopt);
   const bool has_sha256 =
       content && content->sha256 != Content().sha256;  // A refusal can precede the upload.

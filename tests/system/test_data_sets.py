@@ -59,9 +59,6 @@ def test_data_set_is_put_listed_and_pulled_in_order(fleet, tmp_path):
         "archive-1", "pull", "none/", "--stream", "data", "--to", "all", expected_status=1
     )
     assert "no shard" in result.stderr
-    assert (
-        "--to" in fleet.run_command("sat-01", "pull", "corpus/", "--stream", "data", expected_status=2).stderr
-    )
 
 
 def test_published_checkpoint_is_pulled_to_another_node(fleet, tmp_path):

@@ -21,7 +21,8 @@ TransferStatus describe_manifest(const Manifest& manifest) {
           .is_superseded = manifest.is_superseded,
           .requested_name = parse_restore_request(manifest.name) ? manifest.name : "",
           .neighbor_bytes = manifest.neighbor_bytes,
-          .kept_file_count = manifest.kept_file_count};
+          .kept_file_count = manifest.kept_file_count,
+          .prefetch_bytes = manifest.prefetch_bytes};
 }
 
 TransferStatus describe_outcome(const PublicationOutcome& outcome) {

@@ -50,13 +50,14 @@ struct TransferStatus {
   std::uint64_t fingerprint = 0;                   // On a gateway: as in Decision.
   std::map<NodeId, std::uint64_t> neighbor_bytes;  // As in CustodyEntry.
   std::uint32_t kept_file_count = 0;               // As in Manifest.
+  std::uint64_t prefetch_bytes = 0;                // As in Manifest.
 
   bool operator==(const TransferStatus&) const = default;
   OBT_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority, deadline, state,
              reason, custody_bytes, single_copy_bytes, custodians, blocking_predecessor, eta, deadline_status,
              remote_update_time, final_time, sequence, path, node_name, is_missing, is_deleted, position,
              is_order_unproven, prefix_bytes, submitted_by, abandoned_by, is_superseded, requested_name,
-             awaits_ticket, fingerprint, neighbor_bytes, kept_file_count)
+             awaits_ticket, fingerprint, neighbor_bytes, kept_file_count, prefetch_bytes)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority,
                        deadline, state, reason, custody_bytes, single_copy_bytes, custodians,
                        blocking_predecessor, eta, deadline_status, remote_update_time, final_time, sequence,

@@ -6,6 +6,7 @@
 namespace obt {
 
 void register_submit_commands(Command root);
+void register_tree_command(Command root);
 void register_status_commands(Command root);
 void register_passes_command(Command root);
 void register_doctor_command(Command root);

@@ -17,6 +17,7 @@ constexpr int kMaximumFetchAttemptCount = 20;
 struct ShardsOptions {
   std::string prefix;
   bool is_deleted = false;
+  std::string timeout;
 };
 
 Json get_shard(ApiClient& client, const std::string& name) {
@@ -82,7 +83,7 @@ ExitStatus fetch_data_set(ClientSession& session, const std::string& prefix, con
 }
 
 ExitStatus run_shards(ClientSession& session, const ShardsOptions& options) {
-  return print_shards(session, options.prefix, options.is_deleted);
+  return print_shards(session, options.prefix, options.is_deleted, options.timeout);
 }
 
 }  // namespace
@@ -97,12 +98,15 @@ std::optional<std::string> parse_shard_selector(const ClientSession& session, co
   return selector.substr(kSelectorRoot.size());
 }
 
-ExitStatus print_shards(ClientSession& session, const std::string& prefix, bool is_deleted) {
-  const Json shards = session.client.list_shards({{"prefix", prefix}, {"deleted", is_deleted ? "true" : ""}});
+ExitStatus print_shards(ClientSession& session, const std::string& prefix, bool is_deleted,
+                        const std::string& timeout) {
+  const Json shards = session.client.list_shards(
+      {{"prefix", prefix}, {"deleted", is_deleted ? "true" : ""}, {"wait", timeout}});
   std::vector<TableRow> rows = {{"OBJECT", "SIZE", "ON UPLINK", "SHA256", is_deleted ? "DELETED" : "PUT"}};
   for (const Json& shard : shards) {
     const Json time = shard.value(is_deleted ? "deletion_time" : "put_time", Json());
-    rows.push_back({shard["object"], format_bytes(shard["size_bytes"]), format_bytes(shard["payload_bytes"]),
+    rows.push_back({shard["object"], format_bytes(shard["size_bytes"]),
+                    shard.contains("payload_bytes") ? format_bytes(shard["payload_bytes"]) : "-",
                     shard["sha256"], time.is_null() ? "-" : time});
   }
   session.print_result({{"shards", shards}}, shards.empty() ? "No shards.\n" : format_table(rows));
@@ -164,6 +168,8 @@ void register_shards_command(Command root) {
   ShardsOptions& options = set_client_action(command, run_shards);
   command.add_option("prefix", &options.prefix, "Only the shards whose names start with this");
   command.add_flag("--deleted", &options.is_deleted, "List the deleted shards instead");
+  command.add_option("--timeout", &options.timeout, "On an orbital node: wait this long for a contact")
+      .set_value_name("DURATION");
   command.set_footer(
       "`obt get`, `obt rm` and `obt prune` take shards/NAME or shards/PREFIX/.\n"
       "Example: obt shards corpus/ --node archive-1");

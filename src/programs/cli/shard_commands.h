@@ -8,7 +8,8 @@ namespace obt {
 // Returns NAME or PREFIX/. A selector is of files instead if the cluster has a node named "shards".
 std::optional<std::string> parse_shard_selector(const ClientSession& session, const std::string& selector);
 
-ExitStatus print_shards(ClientSession& session, const std::string& prefix, bool is_deleted);
+ExitStatus print_shards(ClientSession& session, const std::string& prefix, bool is_deleted,
+                        const std::string& timeout = "");
 ExitStatus fetch_shards(ClientSession& session, const std::string& name, const Path& destination,
                         bool should_replace);
 ExitStatus remove_shards(ClientSession& session, const std::vector<std::string>& selectors);

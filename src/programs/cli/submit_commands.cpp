@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration kAdmissionTimeout = 5s;
 constexpr Duration kAdmissionPollInterval = 50ms;
+constexpr Duration kFailureCheckInterval = 5s;
 
 struct SubmitOptions {
   SubmissionOptions common;
@@ -28,6 +29,7 @@ struct SubmitOptions {
   bool should_wait = false;
   bool is_data_set = false;
   std::string timeout;
+  std::string prefetch;
 
   void add_options(Command command) {
     common.add_options(command);
@@ -45,6 +47,13 @@ struct SubmitOptions {
     submission.name = name;
     submission.group_member = group.create_member(submission.keep_latest);
     submission.idempotency_key = idempotency_key;
+    if (prefetch.empty()) return submission;
+    submission.prefetch_bytes = parse_option("--prefetch", prefetch, parse_byte_size);
+    if (submission.prefetch_bytes == 0)
+      throw UsageError("--prefetch must hold the largest shard, so it cannot be 0");
+    if (submission.deadline)
+      throw UsageError(
+          "--prefetch excludes --deadline, because the job's deletions decide when a pull begins");
     return submission;
   }
 
@@ -183,11 +192,71 @@ ExitStatus request_from_ground(ClientSession& session, const SubmitOptions& opti
   return status;
 }
 
+// In a contact, the listing takes a few round trips, and the node then makes the first pulls.
+void wait_for_prefix_listing(ApiClient& client, Json& request) {
+  Json previous_reason;
+  for (Duration elapsed = 0s; elapsed < kAdmissionTimeout; elapsed += kAdmissionPollInterval) {
+    const bool makes_progress =
+        request["reason_code"] == "waiting_for_reply" || request["reason"] != previous_reason;
+    if (!makes_progress || request["name"] != Json(request["prefix"].get<std::string>() + '*')) return;
+    previous_reason = request["reason"];
+    request = client.get_transfer(request["id"], kAdmissionPollInterval);
+  }
+}
+
+// A failed shard blocks the last one, so it ends the wait too.
+void wait_for_last_shard(ClientSession& session, const Json& request, MonotonicTime deadline) {
+  const QueryParameters failures{{"stream", request["stream"]}, {"direction", "pull"}, {"state", "failed"}};
+  while (std::chrono::steady_clock::now() < deadline) {
+    const Json pull = wait_for_transfer(
+        session, request["id"],
+        std::min<MonotonicTime>(deadline, std::chrono::steady_clock::now() + kFailureCheckInterval),
+        /*shows_progress=*/false);
+    session.client.set_cancellation_check([] { return false; });
+    if (is_final_or_failed(pull)) return;
+    try {
+      if (!session.client.get_json("/v1/status", failures)["transfers"].empty()) return;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kUnavailable) throw;  // Otherwise the node is restarting.
+    }
+  }
+}
+
+// The ids of a prefix's pulls ascend to that of the request, and have its time.
+Json list_prefix_pulls(ApiClient& client, const Json& request) {
+  Json pulls = client.get_json(
+      "/v1/status", {{"stream", request["stream"]}, {"direction", "pull"}, {"limit", "0"}})["transfers"];
+  std::erase_if(pulls.get_ref<Json::array_t&>(), [&](const Json& pull) {
+    return pull["submit_time"] != request["submit_time"] || pull.value("prefix", Json()) != request["prefix"];
+  });
+  return pulls;
+}
+
+// Prints the pulls that the node has made of the prefix so far. Without a contact, that is only PREFIX/*.
+ExitStatus pull_prefix_in_orbit(ClientSession& session, const SubmitOptions& options) {
+  const auto wait_deadline = options.get_wait_deadline();
+  Json result{{"transfers", Json::array()}, {"pull_counts", Json::object()}};
+  session.client.pull_data_set(options.create_submission(), {}, /*transfer_limit=*/0, result);
+  result.erase("pull_counts");
+  Json request = result["transfers"].at(0);
+  const ExitStatus status = run_after_acceptance([&] {
+    wait_for_prefix_listing(session.client, request);
+    if (wait_deadline) wait_for_last_shard(session, request, *wait_deadline);
+    result["transfers"] = list_prefix_pulls(session.client, request);
+    ExitStatus worst_status = ExitStatus::kSuccess;
+    for (const Json& pull : result["transfers"])
+      worst_status = std::max(
+          worst_status, get_exit_status(pull, wait_deadline ? ExitStatus::kTimeout : ExitStatus::kSuccess));
+    return worst_status;
+  });
+  session.print_result(result, format_transfer_table(result["transfers"], std::chrono::system_clock::now()));
+  return status;
+}
+
 ExitStatus run_pull(ClientSession& session, const SubmitOptions& options) {
   if (!options.destinations.empty()) return request_from_ground(session, options);
   if (session.node.role == Role::kArchive) throw UsageError("on an archive node, pull needs --to NODES");
-  if (options.name.ends_with('/'))
-    throw UsageError("only an archive node knows the shards below a prefix; run this there, with --to NODES");
+  if (options.name.ends_with('/')) return pull_prefix_in_orbit(session, options);
   const auto wait_deadline = options.get_wait_deadline();
   const Submission submission = options.create_submission();
   return report_submission(session, session.client.pull_shard(submission), wait_deadline,
@@ -231,10 +300,16 @@ void register_pull(Command command) {
       .add_option("--to", &options.destinations,
                   "On an archive node: orbital nodes, separated by commas, or `all`")
       .set_value_name("NODES");
+  command
+      .add_option(
+          "--prefetch", &options.prefetch,
+          "The stream has at most this much in the inbox or under way; deleting a file admits the next")
+      .set_value_name("SIZE");
   command.set_footer(
       "The shard appears as DATA_DIRECTORY/inbox/STREAM/SEQUENCE/NAME. Delete it to free its space.\n"
       "Examples: obt pull corpus/shard-17 --stream training --node sat-01\n"
       "          obt pull objects/sat-01/checkpoints/latest --stream restore --node sat-02\n"
+      "          obt pull corpus/ --stream training --prefetch 20GB --node sat-01\n"
       "          obt pull corpus/ --stream training --node archive-1 --to sat-01,sat-02");
 }
 
@@ -256,6 +331,7 @@ void register_submit_commands(Command root) {
   register_pull(root.add_subcommand("pull", "Request a shard from the archive for an orbital node"));
   register_put(root.add_subcommand("put", "Store a shard in the archive for nodes to pull"));
   register_shards_command(root);
+  register_tree_command(root);
 }
 
 }  // namespace obt

@@ -1,4 +1,4 @@
-// obt token create, list and revoke.
+// obt token create, list and revoke, and obt endpoint.
 #include <fmt/format.h>
 
 #include "base/security/api_tokens.h"
@@ -42,6 +42,17 @@ ExitStatus run_revoke(ClientSession& session, const TokenOptions& options) {
   return ExitStatus::kSuccess;
 }
 
+ExitStatus run_endpoint(ClientSession& session, const TokenOptions&) {
+  const HttpEndpoint endpoint = load_endpoint(session.cluster, session.node);
+  session.print_result(
+      {{"node", session.node.name},
+       {"url", endpoint.url},
+       {"token", endpoint.token},
+       {"ca_bundle", endpoint.ca_bundle_path}},
+      format_table({{"url", endpoint.url}, {"token", endpoint.token}, {"CA", endpoint.ca_bundle_path}}));
+  return ExitStatus::kSuccess;
+}
+
 void register_create(Command command) {
   TokenOptions& options = set_client_action(command, run_create);
   command.add_option("name", &options.name, "The name that events and the log show").set_required();
@@ -60,6 +71,9 @@ void register_create(Command command) {
 }  // namespace
 
 void register_token_commands(Command root) {
+  set_client_action(
+      root.add_subcommand("endpoint", "Print the URL, token and CA for calls of a node's HTTP API"),
+      run_endpoint);
   Command token = root.add_subcommand("token", "Manage a node's named API tokens");
   register_create(token.add_subcommand("create", "Create a token"));
   set_client_action(token.add_subcommand("list", "List the tokens, without their secrets"), run_list);

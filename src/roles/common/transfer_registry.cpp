@@ -59,6 +59,14 @@ Manifest TransferRegistry::create_manifest(Direction direction, const Submission
   return factory_.create_manifest(context_.self, direction, submission);
 }
 
+Manifest TransferRegistry::create_prefix_manifest(const Submission& submission,
+                                                  std::uint64_t maximum_pull_count) {
+  Manifest manifest = factory_.create_data_set_manifest(context_.self, submission, maximum_pull_count);
+  manifest.id.nonce += maximum_pull_count;
+  manifest.name += '*';
+  return manifest;
+}
+
 CustodyEntry& TransferRegistry::register_transfer(Manifest manifest, const std::string& idempotency_key) {
   sign_manifest(manifest, context_.self, context_.keys);
   CustodyEntry& entry = *ledger_.ensure_entry(manifest.id, manifest.orbital_node, manifest.direction);

@@ -13,6 +13,8 @@ class TransferRegistry {
                    StatusPublisher& statuses, TransferSchedule& schedule);
 
   Manifest create_manifest(Direction direction, const Submission& submission);
+  // For PREFIX/*. No other transfer gets one of the maximum_pull_count ids that precede its own.
+  Manifest create_prefix_manifest(const Submission& submission, std::uint64_t maximum_pull_count);
   // Signs the manifest and books the transfer. Other nodes learn of it only once it is durable.
   CustodyEntry& register_transfer(Manifest manifest, const std::string& idempotency_key);
   void revise_manifest(CustodyEntry& entry, const std::function<void(Manifest&)>& change);

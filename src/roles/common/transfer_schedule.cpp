@@ -114,6 +114,14 @@ void TransferSchedule::add_entry(const CustodyEntry& entry) {
   announce_order();
 }
 
+void TransferSchedule::set_within_prefetch(const CustodyEntry& entry, bool is_within) {
+  if (entry.manifest->prefetch_bytes == 0 ||
+      std::exchange(slots_.edit(entry).is_within_prefetch, is_within) == is_within)
+    return;
+  add_entry(entry);
+  statuses_.schedule_update(entry.id);
+}
+
 void TransferSchedule::record_progress(const CustodyEntry& entry) {
   schedule_update(scale_interval(kContactUpdateInterval));
   if (!slots_.contains(entry.id)) return;
@@ -222,11 +230,11 @@ std::optional<WallTime> TransferSchedule::estimate_eta_after(const CustodyEntry&
 
 TransferDemand TransferSchedule::describe_demand(const CustodyEntry& entry) const {
   const Manifest& manifest = *entry.manifest;
-  const std::uint64_t size_bytes = entry.get_payload_range().size();
+  const std::uint64_t size_bytes = exceeds_prefetch(entry) ? 0 : entry.get_payload_range().size();
   return {.id = entry.id,
           .stream = manifest.stream,
           .size_bytes = size_bytes,
-          .remaining_bytes = size_bytes - count_crossed_bytes(entry),
+          .remaining_bytes = subtract_saturating(size_bytes, count_crossed_bytes(entry)),
           .priority = manifest.priority,
           .deadline = manifest.deadline,
           .is_admitted = entry.is_admitted,
@@ -302,7 +310,7 @@ void TransferSchedule::record_booking(const CustodyEntry& entry, Booking booking
                                       std::uint64_t remaining_bytes) {
   // A pull of unknown size has no ETA and no admission, but its deadline can be infeasible at any size.
   const bool has_size = entry.manifest->content.has_value();
-  if (!has_size) booking.eta.reset();
+  if (!has_size || exceeds_prefetch(entry)) booking.eta.reset();
   if (!has_size && booking.deadline_status == DeadlineStatus::kOnTrack)
     booking.deadline_status = DeadlineStatus::kNone;
   if (const bool is_admitted = booking.deadline_status == DeadlineStatus::kOnTrack;

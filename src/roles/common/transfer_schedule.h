@@ -18,6 +18,12 @@ class TransferSchedule {
 
   // Books a new transfer, or one whose size or priority has changed.
   void add_entry(const CustodyEntry& entry);
+  // A pull with prefetch_bytes takes no capacity until it is within that limit, because only a job knows
+  // when.
+  void set_within_prefetch(const CustodyEntry& entry, bool is_within);
+  bool exceeds_prefetch(const CustodyEntry& entry) const {
+    return entry.manifest->prefetch_bytes > 0 && !slots_.get(entry.id).is_within_prefetch;
+  }
   // The reason to refuse a transfer that is not yet booked, if its policy and its deadline call for that.
   std::optional<std::string> find_refusal_reason(const Manifest& manifest, std::uint64_t payload_bytes);
 
@@ -50,6 +56,7 @@ class TransferSchedule {
     Booking booking;
     std::int32_t priority = 0;
     std::uint64_t remaining_bytes = 0;
+    bool is_within_prefetch = false;
   };
 
   bool is_queue_short() const;

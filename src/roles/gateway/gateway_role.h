@@ -17,6 +17,7 @@
 #include "roles/gateway/pull/pull_source.h"
 #include "roles/gateway/pull/shard_collector.h"
 #include "roles/gateway/pull/shard_indexer.h"
+#include "roles/gateway/pull/shard_list_server.h"
 #include "roles/gateway/push/chain_service.h"
 #include "roles/gateway/push/publication_driver.h"
 #include "roles/gateway/push/recovered_files.h"
@@ -194,6 +195,7 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
   ProvisionalPulls provisional_pulls_{
       agent_.context, agent_.ledger, sources_,
       shards_,        recompressor_, std::bind_front(&PullSource::finalize_content, &pulls_)};
+  ShardListServer shard_list_server_{agent_.context, agent_.router, shards_.get_object_store()};
   ShardIndexer shard_indexer_{agent_.context, shards_.get_object_store(),
                               std::bind_front(&GatewayRole::is_catalog_current, this)};
   ShardCollector shard_collector_{agent_.context,

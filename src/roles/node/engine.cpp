@@ -107,6 +107,9 @@ class NodeEngine final : public Engine {
     get_endpoint("pull").submit_pull(orbital_node, submission, std::move(callback),
                                      std::move(error_callback));
   }
+  std::shared_ptr<const ShardListing> begin_shard_listing(const std::string& prefix) override {
+    return get_role<OrbitalRole>("shards", "an orbital node").get_shard_lister().begin_listing(prefix);
+  }
   void submit_data_set(NodeId orbital_node, const std::shared_ptr<DataSetRequest>& request,
                        StatusCallback callback, ErrorCallback error_callback) override {
     get_role<GatewayRole>("pull", "an archive node")

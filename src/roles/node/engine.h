@@ -17,6 +17,7 @@ namespace obt {
 
 struct DataSet;
 struct DataSetRequest;
+struct ShardListing;
 struct ShardUsage;
 
 struct EngineEnvironment {
@@ -87,6 +88,8 @@ class Engine {
   // On an orbital node, orbital_node is the node itself. On an archive node, this orders a shard for it.
   virtual void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
                            ErrorCallback error_callback) = 0;
+  // Orbital nodes only. See shard_lister.h.
+  virtual std::shared_ptr<const ShardListing> begin_shard_listing(const std::string& prefix) = 0;
   // These three are for archive nodes only. See data_set.h. The status is that of the whole data set.
   virtual void submit_data_set(NodeId orbital_node, const std::shared_ptr<DataSetRequest>& request,
                                StatusCallback callback, ErrorCallback error_callback) = 0;

@@ -66,12 +66,14 @@ void OrbitalRole::submit_pull(NodeId orbital_node, const Submission& submission,
     throw Error(ErrorCode::kInvalidArgument, "only an archive node can request a pull for node {}",
                 agent_.context.get_name(orbital_node));
   }
+  if (deferred_pulls_.must_defer(submission)) return deferred_pulls_.submit_request(submission, callback);
   inbox_.submit_pull(submission, callback);
 }
 
 void OrbitalRole::abandon_transfer(const Abandonment& request, StatusCallback callback, ErrorCallback) {
   const TransferId& id = request.id;
   CustodyEntry* entry = agent_.ledger.find_entry(id);
+  if (deferred_pulls_.contains(id)) deferred_pulls_.abandon_request(request);
   const bool is_open = entry != nullptr && !entry->is_closed();
   if (is_open) registry_.record_abandoning_token(*entry, request.token_name);
   if (is_open && entry->direction == Direction::kPull) {
@@ -87,7 +89,9 @@ void OrbitalRole::abandon_transfer(const Abandonment& request, StatusCallback ca
 void OrbitalRole::abandon_predecessors(const Abandonment& request, StatusCallback callback, ErrorCallback) {
   const TransferId& id = request.id;
   CustodyEntry* entry = agent_.ledger.find_entry(id);
-  if (entry != nullptr && entry->direction == Direction::kPush) {
+  if (deferred_pulls_.contains(id)) {
+    deferred_pulls_.abandon_predecessors(request);
+  } else if (entry != nullptr && entry->direction == Direction::kPush) {
     for (CustodyEntry* other : list_predecessors(*entry)) {
       if (other->is_closed()) continue;
       registry_.record_abandoning_token(*other, request.token_name);
@@ -136,6 +140,7 @@ void OrbitalRole::supersede_push(CustodyEntry& entry, const std::string& token_n
 void OrbitalRole::set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
                                ErrorCallback) {
   CustodyEntry* entry = agent_.ledger.find_entry(id);
+  if (deferred_pulls_.contains(id)) deferred_pulls_.set_priority(id, priority);
   if (entry != nullptr && !entry->is_closed()) {
     registry_.revise_manifest(*entry, [&](Manifest& manifest) { manifest.priority = priority; });
     schedule_.add_entry(*entry);

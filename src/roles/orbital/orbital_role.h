@@ -10,6 +10,7 @@
 #include "roles/orbital/bases/base_reporter.h"
 #include "roles/orbital/bases/base_supplier.h"
 #include "roles/orbital/pass_claimant.h"
+#include "roles/orbital/pull/deferred_pulls.h"
 #include "roles/orbital/pull/offer_receiver.h"
 #include "roles/orbital/pull/pull_planner.h"
 #include "roles/orbital/push/claim_revoker.h"
@@ -23,6 +24,7 @@ class OrbitalRole final : public TransferEndpoint {
   explicit OrbitalRole(const RoleServices& services);
 
   PushIntake& get_push_intake() { return intake_; }
+  ShardLister& get_shard_lister() { return shard_lister_; }
   void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
                    ErrorCallback error_callback) override;
   void abandon_transfer(const Abandonment& request, StatusCallback callback,
@@ -108,6 +110,9 @@ class OrbitalRole final : public TransferEndpoint {
   PullReserver pull_reserver_{agent_.context.loop, agent_.ledger, statuses_, schedule_, inbox_, inbox_space_};
   PullPlanner pull_planner_{agent_.context, *agent_.link,       agent_.peers,   agent_.router, agent_.ledger,
                             statuses_,      inbox_.get_queue(), pull_reserver_, inbox_space_};
+  ShardLister shard_lister_{agent_.context, agent_.peers, agent_.router};
+  DeferredPulls deferred_pulls_{agent_.context, agent_.ledger, catalog_,     statuses_,
+                                registry_,      inbox_,        shard_lister_};
   PassClaimant pass_claimant_{agent_, downlink_, pull_planner_};
   OutcomeWitness outcome_witness_;
   RefusalReporter refusals_;

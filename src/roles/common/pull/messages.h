@@ -129,6 +129,13 @@ inline Reason explain_lost_outcome(TransferState logged_state) {
                                                  to_string(logged_state))};
 }
 
+inline std::optional<Reason> find_prefetch_refusal(std::string_view name, std::uint64_t size_bytes,
+                                                   std::uint64_t prefetch_bytes) {
+  if (prefetch_bytes == 0 || size_bytes <= prefetch_bytes) return std::nullopt;
+  return Reason{ReasonCode::kStorageExhausted, fmt::format("{} has size_bytes={}, which exceeds prefetch={}",
+                                                           name, size_bytes, prefetch_bytes)};
+}
+
 inline Reason explain_unproven_position(std::string_view cause) {
   return {ReasonCode::kOutOfOrder,
           fmt::format("it could be out of order: {}; pull it again if it is still needed", cause)};

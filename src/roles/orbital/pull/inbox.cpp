@@ -53,7 +53,7 @@ void Inbox::restore_pulls() {
 }
 
 void Inbox::submit_pull(const Submission& submission, const StatusCallback& callback) {
-  Manifest request = registry_.create_manifest(Direction::kPull, submission);
+  const Manifest request = registry_.create_manifest(Direction::kPull, submission);
   const auto reply_after_linking = [this, callback](const TransferStatus& status) {
     bases_.call_after_linking(std::bind_front(callback, status));
   };
@@ -61,14 +61,19 @@ void Inbox::submit_pull(const Submission& submission, const StatusCallback& call
   if (const std::optional<Reason> reason = find_deadline_refusal(request, /*payload_bytes=*/1)) {
     registry_.record_refusal(request, *reason, DeadlineStatus::kInfeasible);
   } else {
-    bases_.offer_base(request);
-    if (queue_.find_first_unordered(request.stream) == nullptr)
-      tickets_.follow_foreign_request(request.stream);
-    request.ticket = {.previous_request = tickets_.append_request(request.stream, request.id),
-                      .boot_id = boot_id_};
-    update_pull(registry_.register_transfer(request, submission.idempotency_key));
+    add_request(request, submission.idempotency_key);
   }
   statuses_.reply_when_durable(request.id, reply_after_linking);  // It indexes the idempotency key at once.
+}
+
+void Inbox::add_request(Manifest request, const std::string& idempotency_key) {
+  // A restored disk releases a deferred pull again, which the gateway may have offered meanwhile.
+  if (ledger_.find_entry(request.id) != nullptr || has_outcome(request.id)) return;
+  bases_.offer_base(request);
+  if (queue_.find_first_unordered(request.stream) == nullptr) tickets_.follow_foreign_request(request.stream);
+  request.ticket = {.previous_request = tickets_.append_request(request.stream, request.id),
+                    .boot_id = boot_id_};
+  update_pull(registry_.register_transfer(std::move(request), idempotency_key));
 }
 
 // Once the publisher knows the pull, the abandonment competes with its publication.
@@ -228,6 +233,12 @@ std::optional<Reason> Inbox::find_deadline_refusal(const Manifest& request, std:
 
 void Inbox::accept_reply(CustodyEntry& entry, const Manifest& reply) {
   const std::string stream = entry.manifest->stream;
+  // A restored disk has listed a prefix again, and has given this id to another shard.
+  if (entry.manifest->prefix_bytes > 0 && reply.name != entry.manifest->name) {
+    refuse_pull(entry,
+                explain_unproven_position("before this disk was restored, its id named " + reply.name));
+    return advance_stream(stream);
+  }
   if (awaits_ticket(*entry.manifest) && reply.ticket && reply.ticket->number > 0) {
     tickets_.add_ticket(stream, entry.id, *reply.ticket);
     advance_stream(stream);
@@ -283,6 +294,9 @@ void Inbox::revise_request(CustodyEntry& entry, const std::optional<Ticket>& tic
   if (!entry.manifest->content && entry.find_content() != nullptr) {
     new_content = bases_.select_payload(*entry.manifest, *entry.find_content());
     reason = find_size_refusal(*new_content, storage_bytes_);
+    if (!reason)
+      reason = find_prefetch_refusal(entry.manifest->name, new_content->size_bytes,
+                                     entry.manifest->prefetch_bytes);
     Manifest sized_request = *entry.manifest;
     sized_request.content = new_content;
     if (!reason) reason = find_deadline_refusal(sized_request, new_content->payload_bytes);
@@ -446,7 +460,7 @@ std::optional<std::uint64_t> Inbox::find_ticket_number(const CustodyEntry& entry
 
 void Inbox::handle_outcome(const PublicationOutcome& outcome) {
   if (outcome.state == TransferState::kVisible && !is_supply_stream(outcome.manifest.stream))
-    space_.add_file(outcome.path, *outcome.manifest.content);
+    space_.add_file(outcome.path, outcome.manifest.stream, *outcome.manifest.content);
   statuses_.publish_outcome(outcome);
   CustodyEntry* entry = ledger_.find_entry(outcome.manifest.id);
   if (entry == nullptr || entry->is_closed()) return;

@@ -20,10 +20,12 @@ class Inbox final : private PublisherClient {
         TransferSchedule& schedule, TransferRegistry& registry, InboxSpace& space, ProblemRegistry& problems);
 
   void submit_pull(const Submission& submission, const StatusCallback& callback);
+  void add_request(Manifest request, const std::string& idempotency_key);  // It is accepted already.
   std::optional<std::string> find_store_error(const TransferId& id) const {
     return publisher_->find_error(id);
   }
   void abandon_pull(CustodyEntry& entry);
+  void abandon_open_pull(CustodyEntry& entry, const std::string& token_name);  // Ignores a closed one.
   void abandon_predecessors(const CustodyEntry& entry, const std::string& token_name);  // Of an open pull.
   // For a command from the ground.
   void apply_abandonment(CustodyEntry& entry, const std::optional<AbandonedPrefix>& prefix,
@@ -68,7 +70,6 @@ class Inbox final : private PublisherClient {
   bool is_proven_predecessor(const CustodyEntry& earlier, const CustodyEntry& entry) const;
   void abandon_prefix(const std::string& stream, const AbandonedPrefix& prefix,
                       const std::string& token_name);
-  void abandon_open_pull(CustodyEntry& entry, const std::string& token_name);
   CustodyEntry* find_open_pull(const TransferId& id, const std::string& stream);
   void restore_pulls();
   void handle_manifest_change(CustodyEntry& entry);

@@ -37,7 +37,7 @@ InboxSpace::InboxSpace(EventLoop& loop, FileSystem& file_system, Ledger& ledger,
     : loop_(loop), file_system_(file_system), ledger_(ledger), storage_(storage) {
   const CatalogQuery query{.direction = Direction::kPull, .states = {TransferState::kVisible}};
   for (const TransferStatus& status : catalog.list_statuses(query).statuses)
-    add_file(status.path, *status.content);
+    add_file(status.path, status.stream, *status.content);
   recount_files();
   ledger_.subscribe(kHoldingEvents, std::bind_front(&InboxSpace::update_usage, this));
 }
@@ -170,8 +170,11 @@ void InboxSpace::update_usage(const CustodyEntry& entry) {
   }
 }
 
-void InboxSpace::add_file(const Path& path, const Content& content) {
-  if (files_.insert({content.sha256, path, content.size_bytes}).second) file_bytes_ += content.size_bytes;
+void InboxSpace::add_file(const Path& path, const std::string& stream, const Content& content) {
+  if (files_.insert({content.sha256, path, content.size_bytes, stream}).second) {
+    file_bytes_ += content.size_bytes;
+    stream_bytes_[stream] += content.size_bytes;
+  }
   // The content of an uncompressed restore may not say whether it is a checkpoint.
   if (!content.origin.empty() || (content.can_be_base && !content.encoded_origin.empty())) {
     restored_checkpoints_[path] =
@@ -184,7 +187,11 @@ void InboxSpace::add_file(const Path& path, const Content& content) {
 
 void InboxSpace::forget_file(const InboxFile& file) {
   restored_checkpoints_.erase(file.path);
-  if (const auto removed = files_.extract(file)) file_bytes_ -= removed.value().size_bytes;
+  if (files_.erase(file) > 0) {
+    file_bytes_ -= file.size_bytes;
+    stream_bytes_[file.stream] -= file.size_bytes;
+    if (stream_bytes_[file.stream] == 0) stream_bytes_.erase(file.stream);
+  }
   storage_.set_external_file_bytes(get_stored_bytes());
 }
 
@@ -193,7 +200,7 @@ void InboxSpace::forget_files(const Sha256Digest& sha256) {
   while (sha256 != Sha256Digest{} && find_file(sha256)) {
     const InboxFile file = *files_.lower_bound({sha256});
     forget_file(file);
-    add_file(file.path, {.size_bytes = file.size_bytes});
+    add_file(file.path, file.stream, {.size_bytes = file.size_bytes});
   }
   recount_files();
 }

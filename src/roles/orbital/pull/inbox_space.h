@@ -49,7 +49,10 @@ class InboxSpace {
   std::uint64_t get_reserved_bytes(const TransferId& id) const { return reservations_.get_bytes(id); }
   const std::map<TransferId, std::uint64_t>& get_reservations() const { return reservations_.get_parts(); }
 
-  void add_file(const Path& path, const Content& content);
+  void add_file(const Path& path, const std::string& stream, const Content& content);
+  std::uint64_t get_stream_bytes(const std::string& stream) const {  // Of its files.
+    return stream_bytes_.contains(stream) ? stream_bytes_.at(stream) : 0;
+  }
   void forget_files(const Sha256Digest& sha256);
   std::optional<Path> find_file(const Sha256Digest& sha256) const;
   std::vector<Path> list_paths(const Sha256Digest& sha256) const;
@@ -66,7 +69,11 @@ class InboxSpace {
     Sha256Digest sha256{};
     std::string path;
     std::uint64_t size_bytes = 0;
-    auto operator<=>(const InboxFile&) const = default;
+    std::string stream;
+
+    auto operator<=>(const InboxFile& other) const {
+      return std::tie(sha256, path, size_bytes) <=> std::tie(other.sha256, other.path, other.size_bytes);
+    }
   };
 
   std::uint64_t get_stored_bytes() const;  // Of visible files and bases.
@@ -87,6 +94,7 @@ class InboxSpace {
   std::set<InboxFile> files_;
   std::map<std::string, HeldBase> restored_checkpoints_;  // By path.
   std::uint64_t file_bytes_ = 0;
+  std::map<std::string, std::uint64_t> stream_bytes_;
   std::map<BaseKey, KeptBase> bases_;
   // By day of the monotonic clock: the most that pushes have held without being evictable.
   std::map<std::int64_t, std::uint64_t> peak_push_bytes_;

@@ -12,6 +12,8 @@ constexpr Duration kWindowTime = 600ms;
 constexpr int kWindowRoundTrips = 6;
 constexpr std::uint64_t kMinimumWindowBytes = 2 * std::uint64_t{kMaximumSegmentBytes};
 constexpr Duration kUplinkHandoverTime = 200ms;  // Between two sources that share a pass.
+constexpr Duration kDeletionCheckInterval =
+    50ms;  // While a stream at its prefetch limit leaves the uplink idle.
 constexpr Duration kLagDuration = 2s;
 constexpr double kLaggingRateRatio = 0.25;  // Of the planned rate.
 constexpr std::size_t kMaximumRepeatedRequests = 128;
@@ -119,8 +121,10 @@ void PullPlanner::update_demands() {
   send_prefetch_list(pulls);
 
   const bool can_progress = !std::ranges::all_of(stations, std::bind_front(&PullPlanner::is_stalled, this));
-  if (reserver_.is_short_of_storage() || (!pulls.empty() && can_progress))
+  if (reserver_.is_short_of_storage() || reserver_.has_full_stream() || (!pulls.empty() && can_progress))
     update_timer_.arm_after(kRefreshInterval);
+  if (reserver_.has_full_stream() && pulls.empty() && !stations.empty())
+    update_timer_.arm_after(kDeletionCheckInterval);
 }
 
 // An idle contact takes over the grant of one that has sent almost nothing for kLagDuration.
@@ -199,7 +203,8 @@ Demand PullPlanner::compute_demand(NodeId station, const std::vector<CustodyEntr
     // Only the first pull is granted before its size is known: its reservation can displace no other.
     const bool may_grant = has_size ? space_.is_reserved(entry->id)
                                     : entry == pulls.front() && !queue_.get_needs(entry->id).has_reply &&
-                                          held_digests && !reserver_.is_short_of_storage();
+                                          held_digests && !reserver_.is_short_of_storage() &&
+                                          entry->manifest->prefetch_bytes == 0;
     if (may_grant && (window_bytes > 0 || previous_grants.contains(entry->id))) {
       const IntervalSet grantable = get_grantable_ranges(*entry, station);
       item.ranges = previous_grants[entry->id] & grantable;
@@ -285,8 +290,14 @@ void PullPlanner::repeat_requests(NodeId station, const Demand& demand) {
   if (!list.manifests.empty()) router_.send_message(station, list);
 }
 
-void PullPlanner::send_prefetch_list(const std::vector<CustodyEntry*>& pulls) {
-  if (pulls.empty() || context_.get_time() < next_prefetch_time_) return;
+// The job will have made room for more of a full stream by the next pass.
+void PullPlanner::send_prefetch_list(std::vector<CustodyEntry*> pulls) {
+  if (context_.get_time() < next_prefetch_time_) return;
+  for (CustodyEntry* entry :
+       reserver_.list_pulls_of_full_streams(subtract_saturating(kMaximumPullsPerList, pulls.size()))) {
+    if (!entry->is_tentative && std::ranges::count(pulls, entry) == 0) pulls.push_back(entry);
+  }
+  if (pulls.empty()) return;
   next_prefetch_time_ = context_.get_time() + kRefreshInterval;
   PrefetchList list{.orbital_node = context_.self};
   for (const CustodyEntry* entry : std::span(pulls).first(std::min(pulls.size(), kMaximumPullsPerList))) {

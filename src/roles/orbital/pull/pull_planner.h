@@ -42,7 +42,7 @@ class PullPlanner {
   IntervalSet unite_grants(const TransferId& id, NodeId excluded_station) const;
   void send_demand(NodeId station, Demand demand);
   void repeat_requests(NodeId station, const Demand& demand);
-  void send_prefetch_list(const std::vector<CustodyEntry*>& pulls);
+  void send_prefetch_list(std::vector<CustodyEntry*> pulls);
 
   NodeContext& context_;
   LinkLayer& link_;

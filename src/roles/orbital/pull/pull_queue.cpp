@@ -19,6 +19,7 @@ void PullQueue::update_pull(CustodyEntry& entry, PullNeeds needs) {
   set_head_membership(stream, false);
   const Position position{stream, awaits_ticket(*entry.manifest), entry.submission_index, entry.id};
   pulls_[entry.id] = positions_.emplace(position, Pull{&entry, needs}).first;
+  ++pull_counts_[stream];
   if (!entry.manifest->content) unsized_positions_.insert(position);
   set_head_membership(stream, true);
   unanswered_.set_membership(entry, needs.needs_reply);
@@ -32,6 +33,7 @@ void PullQueue::remove_pull(const CustodyEntry& entry) {
   set_head_membership(entry.manifest->stream, false);
   unsized_positions_.erase(pull.mapped()->first);
   positions_.erase(pull.mapped());
+  if (--pull_counts_.at(entry.manifest->stream) == 0) pull_counts_.erase(entry.manifest->stream);
   set_head_membership(entry.manifest->stream, true);
   pull_observers.notify_observers(entry);
 }

@@ -37,6 +37,9 @@ class PullQueue {
   CustodyEntry* find_last_ordered(const std::string& stream) const;
   CustodyEntry* find_first_unordered(const std::string& stream) const;
   CustodyEntry* find_first_unsized(const std::string& stream) const;  // Its request has no content.
+  std::size_t count_pulls(const std::string& stream) const {
+    return pull_counts_.contains(stream) ? pull_counts_.at(stream) : 0;
+  }
   const PullNeeds& get_needs(const TransferId& id) const { return pulls_.at(id)->second.needs; }
 
   // Both are in send order. The limit applies to the pulls that need data, and in each stream to the others.
@@ -84,6 +87,7 @@ class PullQueue {
 
   RankFunction get_rank_;
   PositionMap positions_;
+  std::map<std::string, std::size_t> pull_counts_;  // By stream.
   std::set<Position> unsized_positions_;
   std::unordered_map<TransferId, PositionMap::iterator> pulls_;
   RankIndex heads_;  // The first pull of each stream, if it can receive.

@@ -23,7 +23,7 @@ bool is_supply_for(const CustodyEntry& supply, const CustodyEntry& pull) {
 }  // namespace
 
 PullReserver::PullReserver(EventLoop& loop, Ledger& ledger, StatusPublisher& statuses,
-                           const TransferSchedule& schedule, Inbox& inbox, InboxSpace& space)
+                           TransferSchedule& schedule, Inbox& inbox, InboxSpace& space)
     : loop_(loop),
       ledger_(ledger),
       statuses_(statuses),
@@ -49,12 +49,7 @@ PullReserver::PullReserver(EventLoop& loop, Ledger& ledger, StatusPublisher& sta
 
 // A long queue reserves nothing beyond lookahead_bytes, which leaves the storage to pushes and urgent pulls.
 std::vector<CustodyEntry*> PullReserver::select_pulls(std::uint64_t lookahead_bytes) {
-  const std::vector<CustodyEntry*> entries = inbox_.get_queue().list_receivable(
-      kMaximumConsideredPulls,
-      [this](const CustodyEntry& entry) {
-        return !ledger_.has_whole_payload(entry) && !space_.find_file(entry.manifest->content->sha256);
-      },
-      std::bind_front(&PullReserver::is_unreserved, this));
+  const std::vector<CustodyEntry*> entries = list_pulls_within_prefetch();
   auto urgent_count = std::ranges::count_if(entries, std::bind_front(&PullReserver::needs_storage_now, this));
   std::vector<CustodyEntry*> selected;
   std::map<std::string, TransferId> unreserved_ids;
@@ -100,8 +95,59 @@ std::vector<CustodyEntry*> PullReserver::select_pulls(std::uint64_t lookahead_by
   return selected;
 }
 
+std::vector<CustodyEntry*> PullReserver::list_pulls_within_prefetch() {
+  std::map<std::string_view, std::uint64_t> open_bytes;  // By stream: of the pulls that have been visited.
+  std::map<std::string, TransferId> full_streams;
+  const auto visit_pull = [&](const CustodyEntry& entry) {
+    const Manifest& request = *entry.manifest;
+    const std::uint64_t size_bytes = open_bytes[request.stream] += request.content->size_bytes;
+    if (request.prefetch_bytes > 0 &&
+        space_.get_stream_bytes(request.stream) + size_bytes > request.prefetch_bytes)
+      full_streams[request.stream] = entry.id;
+    return !ledger_.has_whole_payload(entry) && !space_.find_file(request.content->sha256);
+  };
+  std::vector<CustodyEntry*> entries =
+      inbox_.get_queue().list_receivable(kMaximumConsideredPulls, visit_pull, [&](const CustodyEntry& entry) {
+        return is_unreserved(entry) || full_streams.contains(entry.manifest->stream);
+      });
+  for (const auto& [stream, id] : full_streams) std::erase(entries, ledger_.find_entry(id));
+  for (const CustodyEntry* entry : entries) schedule_.set_within_prefetch(*entry, true);
+  set_full_streams(std::move(full_streams));
+  return entries;
+}
+
+void PullReserver::set_full_streams(std::map<std::string, TransferId> streams) {
+  for (const auto& [stream, id] : streams) {
+    if (full_streams_.erase(stream) == 0) schedule_stream_update(stream);
+    // An earlier ticket can displace pulls that have begun.
+    for (CustodyEntry* entry = ledger_.find_entry(id);
+         entry != nullptr && !schedule_.exceeds_prefetch(*entry);
+         entry = inbox_.get_queue().find_successor(*entry)) {
+      if (space_.is_reserved(entry->id)) cancel_reservation(*entry);
+      schedule_.set_within_prefetch(*entry, false);
+      if (entry->manifest->prefetch_bytes == 0) break;
+    }
+  }
+  for (const auto& [stream, id] : full_streams_) schedule_stream_update(stream);
+  full_streams_ = std::move(streams);
+  if (has_full_stream()) space_.recount_files();
+}
+
+std::vector<CustodyEntry*> PullReserver::list_pulls_of_full_streams(std::size_t limit) const {
+  std::vector<CustodyEntry*> entries;
+  entries.reserve(limit);
+  for (const auto& [stream, id] : full_streams_) entries.push_back(ledger_.find_entry(id));
+  for (std::size_t index = 0; index < entries.size() && entries.size() < limit; ++index) {
+    if (CustodyEntry* successor = inbox_.get_queue().find_successor(*entries[index]))
+      entries.push_back(successor);
+  }
+  entries.resize(std::min(entries.size(), limit));
+  return entries;
+}
+
 // Fragments can overtake the reply that tells the file's size.
 bool PullReserver::admit_fragment(const CustodyEntry& entry, const PayloadDescriptor& descriptor) {
+  if (entry.manifest->prefetch_bytes > 0 && !space_.is_reserved(entry.id)) return false;
   return !is_unreserved(entry) && space_.reserve_file(entry, descriptor.size_bytes);
 }
 
@@ -121,6 +167,12 @@ std::optional<Reason> PullReserver::explain_storage_wait(const CustodyEntry& ent
                   fmt::format("waiting for storage on the node: the disk lacks {} bytes to decode it beside "
                               "a less urgent pull that has begun",
                               space_.count_missing_disk_bytes(entry))};
+  }
+  if (full_streams_.contains(entry.manifest->stream) && !space_.is_reserved(entry.id) &&
+      (schedule_.exceeds_prefetch(entry) || entry.manifest->prefetch_bytes == 0)) {
+    return Reason{
+        ReasonCode::kWaitingForNodeStorage,
+        "waiting until files of its stream are deleted from the inbox: the stream is at its prefetch limit"};
   }
   if (space_.is_reserved(entry.id) || !unreserved_ids_.contains(entry.manifest->stream)) return std::nullopt;
   std::string cause = is_unreserved(entry)
@@ -257,9 +309,13 @@ void PullReserver::set_unreserved_ids(std::map<std::string, TransferId> ids) {
   if (!unreserved_ids_.empty()) space_.recount_files();
   for (const auto& [stream, id] : changes) {
     statuses_.schedule_update(id);
-    stale_streams_.insert(stream);
-    status_timer_.arm_after(kStatusDelayPerEntry * std::ssize(ledger_.get_entries()));
+    schedule_stream_update(stream);
   }
+}
+
+void PullReserver::schedule_stream_update(const std::string& stream) {
+  stale_streams_.insert(stream);
+  status_timer_.arm_after(kStatusDelayPerEntry * std::ssize(ledger_.get_entries()));
 }
 
 void PullReserver::update_blocked_statuses() {
