@@ -324,6 +324,11 @@ paths:
     post:
       summary: Continue an archive that has lost records, in a new epoch for the whole fleet.
       responses: {"200": {description: The `store`.}, default: *error}
+  /v1/archive/abandon_lost:
+    post:
+      summary: Abandon every published file that the store has lost.
+      parameters: [{name: dry_run, in: query, schema: {type: boolean}}]
+      responses: {"200": {description: The `file_count` and the first `files`.}, default: *error}
   /v1/transfers/{id}/verify:
     parameters: *id_parameter
     post:

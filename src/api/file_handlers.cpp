@@ -385,6 +385,28 @@ HttpResponse prune_files(const ApiCall& call) {
   return make_file_listing(call, std::move(document), std::move(listed_files));
 }
 
+HttpResponse abandon_lost_files(const ApiCall& call) {
+  if (call.node.get_self().role != Role::kArchive)
+    throw Error(ErrorCode::kInvalidArgument, "abandon --lost requires an archive node");
+  const bool is_dry_run = get_boolean_parameter(call.query, "dry_run");
+  call.wait_until_caught_up();
+  call.node.get_catalog().wait_until_durable();
+  const PublishedFiles published_files = call.get_published_files();
+  std::vector<TransferStatus> listed_files;
+  std::uint64_t file_count = 0;
+  published_files.visit_lost_files([&](const std::vector<TransferStatus>& files) {
+    require_connection(call);
+    if (!is_dry_run) published_files.delete_files(files);
+    for (const TransferStatus& file : files) {
+      if (++file_count <= kDefaultPageSize) listed_files.emplace_back(file).is_deleted = !is_dry_run;
+    }
+  });
+  JsonWriter document;
+  document.add_field("dry_run", is_dry_run);
+  document.add_field("file_count", file_count);
+  return make_file_listing(call, std::move(document), std::move(listed_files));
+}
+
 HttpResponse accept_store(const ApiCall& call) {
   const auto error = call.node.call_engine<std::optional<Error>>(
       [](Engine& engine, const auto& callback) { engine.accept_store(callback); });

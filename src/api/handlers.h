@@ -105,6 +105,7 @@ HttpResponse delete_file(const ApiCall& call);
 HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& file);
 HttpResponse prune_files(const ApiCall& call);
 HttpResponse accept_store(const ApiCall& call);
+HttpResponse abandon_lost_files(const ApiCall& call);
 
 // group_handlers.cpp
 HttpResponse list_group_steps(const ApiCall& call);

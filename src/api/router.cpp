@@ -56,6 +56,7 @@ const Route kRoutes[] = {
     {"POST", "/v1/retention", set_retention_policy, {"node", "stream", "group", "keep", "older_than"}},
     {"POST", "/v1/retention/remove", remove_retention_policy, {"node", "stream", "group"}},
     {"POST", "/v1/archive/accept", accept_store},
+    {"POST", "/v1/archive/abandon_lost", abandon_lost_files, {"dry_run"}},
     {"GET", "/v1/events", list_events, {"after", "limit", "wait"}},
     {"GET", "/v1/advice", show_advice, {"size", "within", "stream"}},
     {"GET", "/v1/plan", show_plan},

@@ -127,6 +127,49 @@ HttpResponse list_shards_in_orbit(const ApiCall& call) {
   }};
 }
 
+struct KeptShardDeleted : std::exception {};
+
+// Appends the deleted shards to expired_shards; without deletion_time it only lists them. Returns false if
+// another deletion has taken a shard that `rule` keeps, so that the selection must be repeated.
+bool delete_expired_shards(const ApiCall& call, const std::string& prefix, const ShardRetentionRule& rule,
+                           std::optional<WallTime> deletion_time, std::vector<ShardEntry>& expired_shards) {
+  ObjectStore& store = get_store(call);
+  std::vector<ShardEntry> shards = list_shards(store, prefix + '/');
+  std::vector<BlockingJob> checks;
+  for (std::string& name : list_newest_shards(shards, rule.kept_count)) {
+    checks.emplace_back([&store, name = std::move(name)] {
+      if (!find_shard_entry(store, name)) throw Error(ErrorCode::kNotFound, "shard '{}' is deleted", name);
+    });
+  }
+  const auto confirm_kept_shards = [&] {
+    try {
+      store.run_jobs(checks);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound) throw;
+      throw KeptShardDeleted();
+    }
+  };
+  shards = select_expired_shards(std::move(shards), rule);
+  const auto pulls = list_unresolved_pulls(call.node.get_catalog());
+  std::erase_if(shards, [&](const ShardEntry& shard) { return pulls.contains(shard.object); });
+  for (std::size_t index = 0; index < shards.size(); index += kShardsPerDeletion) {
+    if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
+    const std::span batch =
+        std::span(shards).subspan(index, std::min(kShardsPerDeletion, shards.size() - index));
+    try {
+      if (deletion_time) {
+        call.get_published_files().delete_shards(
+            {{batch.begin(), batch.end()}, deletion_time}, [&] { return read_shard_usage(call); },
+            confirm_kept_shards);
+      }
+    } catch (const KeptShardDeleted&) {
+      return false;
+    }
+    std::ranges::move(batch, std::back_inserter(expired_shards));
+  }
+  return true;
+}
+
 }  // namespace
 
 HttpResponse put_shard(const ApiCall& call) {
@@ -185,8 +228,8 @@ HttpResponse delete_shard(const ApiCall& call) {
     throw Error(ErrorCode::kAlreadyExists, "pull {} has yet to read shard '{}': wait for it, or abandon it",
                 to_string(pulls.at(shard.object)), shard.object);
   }
-  delete_shards(get_store(call), {&shard, 1}, std::chrono::system_clock::now(),
-                [&] { return read_shard_usage(call); });
+  call.get_published_files().delete_shards({{shard}, std::chrono::system_clock::now()},
+                                           [&] { return read_shard_usage(call); });
   return make_json_response(describe_shard(shard));
 }
 
@@ -204,14 +247,9 @@ HttpResponse prune_shards(const ApiCall& call) {
   const bool is_dry_run = get_boolean_parameter(call.query, "dry_run");
 
   call.wait_until_caught_up();
-  std::vector<ShardEntry> shards = select_expired_shards(list_shards(get_store(call), prefix + '/'), rule);
-  const auto pulls = list_unresolved_pulls(call.node.get_catalog());
-  std::erase_if(shards, [&](const ShardEntry& shard) { return pulls.contains(shard.object); });
-  for (std::size_t index = 0; !is_dry_run && index < shards.size(); index += kShardsPerDeletion) {
-    if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
-    delete_shards(get_store(call),
-                  std::span(shards).subspan(index, std::min(kShardsPerDeletion, shards.size() - index)), time,
-                  [&] { return read_shard_usage(call); });
+  std::vector<ShardEntry> shards;
+  while (
+      !delete_expired_shards(call, prefix, rule, is_dry_run ? std::nullopt : std::optional(time), shards)) {
   }
   std::uint64_t size_bytes = 0;
   for (const ShardEntry& shard : shards) size_bytes += shard.content.size_bytes;

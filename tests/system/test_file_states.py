@@ -188,9 +188,13 @@ def test_rm_during_a_republication_leaves_no_object(cluster):
 
 
 @on_directory_store
-def test_satellite_keeps_a_file_that_is_replaced_with_equal_size_and_modification_time(cluster):
+@pytest.mark.parametrize("is_in_place", [False, True], ids=["replaced", "in_place"])
+def test_satellite_keeps_a_file_that_is_overwritten_with_equal_size_and_modification_time(
+    cluster, is_in_place
+):
     transfer = publish_without_telling_the_node(cluster, "bbbb")
-    status, replacement = (cluster.store / KEY).stat(), cluster.directory / "replacement"
+    status = (cluster.store / KEY).stat()
+    replacement = cluster.store / KEY if is_in_place else cluster.directory / "replacement"
     replacement.write_text("bbcb")
     os.utime(replacement, ns=(status.st_atime_ns, status.st_mtime_ns))
     replacement.replace(cluster.store / KEY)
@@ -201,7 +205,9 @@ def test_satellite_keeps_a_file_that_is_replaced_with_equal_size_and_modificatio
 
 @on_directory_store
 @pytest.mark.parametrize("swaps_members", [False, True])
-def test_directory_is_hashed_only_if_its_members_have_other_inodes(cluster, tmp_path, swaps_members):
+def test_satellite_keeps_a_directory_whose_members_are_changed_with_equal_times(
+    cluster, tmp_path, swaps_members
+):
     (tmp_path / "checkpoint").mkdir()
     for name in "ab":
         (tmp_path / "checkpoint" / name).write_bytes(os.urandom(300))
@@ -217,10 +223,10 @@ def test_directory_is_hashed_only_if_its_members_have_other_inodes(cluster, tmp_
         paths[0].rename(tmp_path / "a")
         paths[1].rename(paths[0])
         (tmp_path / "a").rename(paths[1])
-    else:  # Only a hash would find this damage, which resembles a bad sector.
+    else:
         paths[0].write_bytes(bytes(300))
     for path, status in zip(paths, statuses, strict=True):
         os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
     cluster.start_nodes("sat-01")
     wait_until(lambda: is_released(cluster, transfer) or "release_blocked" in cluster.list_problem_kinds())
-    assert is_released(cluster, transfer) != swaps_members
+    assert not is_released(cluster, transfer)

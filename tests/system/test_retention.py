@@ -233,6 +233,33 @@ def test_file_stays_if_rm_deletes_its_successor_first(cluster, command):
         assert cluster.list_files() == {2: "s1"}
 
 
+@on_s3
+def test_shard_stays_if_rm_deletes_its_successor_first(cluster, tmp_path):
+    def list_shards():
+        return [shard["object"] for shard in cluster.run_json("archive-1", "shards", "set/")["shards"]]
+
+    for name in ("set/oldest", "set/middle", "set/newest"):
+        (tmp_path / "shard").write_text(name)
+        cluster.run_command("archive-1", "put", tmp_path / "shard", name)
+    is_deleting, is_removed = threading.Event(), threading.Event()
+
+    def delay_first_deletion(request, body):
+        if request.command == "PUT" and b"set/oldest" in body:
+            is_deleting.set()
+            is_removed.wait(60)
+
+    with FaultyProxy(cluster.minio.port, [None]) as proxy:
+        refuse_writes(cluster, proxy, lambda _: False)
+        proxy.intercept_request = delay_first_deletion
+        process = cluster.start_command("archive-1", "prune", "shards/set/", "--keep", 1)
+        assert is_deleting.wait(60)
+        cluster.run_command("archive-1", "rm", "shards/set/newest")
+        assert list_shards() == ["set/middle", "set/oldest"]
+        is_removed.set()
+        process.communicate()
+        assert (process.returncode, list_shards()) == (0, ["set/middle"])
+
+
 @on_directory_store
 def test_prune_keeps_the_target_of_a_kept_symbolic_link(cluster):
     for _ in range(2):
@@ -266,17 +293,19 @@ def test_restored_files_count_and_an_overwritten_one_of_equal_size_does_not(clus
 
 @on_directory_store
 @pytest.mark.parametrize("suffix", ["", "/a"], ids=["sequence_directory", "file"])
-def test_target_of_a_symbolic_link_stays_until_the_link_expires(cluster, suffix):
+def test_symbolic_link_outlives_its_pruned_target(cluster, suffix):
     for _ in range(3):
         cluster.publish_file("a")
-    link = cluster.store / f"objects/sat-01/s/00000003{suffix}"
-    remove_path(link)
-    link.symlink_to(cluster.store / f"objects/sat-01/s/00000001{suffix}")
-    assert "is a symbolic link" in cluster.run_command("archive-1", "prune", "--keep", 1).stderr
-    assert list(cluster.list_files()) == [1, 2, 3]
-    cluster.publish_file("b")
+    stream = cluster.store / "objects/sat-01/s"
+    for sequence in (2, 3):  # The second link leads through the first.
+        link = stream / f"{sequence:08}{suffix}"
+        remove_path(link)
+        link.symlink_to(os.path.relpath(stream / f"{sequence - 1:08}{suffix}", link.parent))
+    (stream / "latest").symlink_to("00000003")
     cluster.run_command("archive-1", "prune", "--keep", 1)
-    assert cluster.list_files() == {4: "b"}
+    assert sorted(path.name for path in stream.iterdir()) == ["00000003", "latest"]
+    assert (stream / "latest").is_symlink() and (stream / "latest/a").read_text() == "a"
+    cluster.run_command("archive-1", "verify")
 
 
 @on_directory_store
@@ -291,13 +320,13 @@ def test_remove_ignores_the_letter_case_of_a_node_name(cluster):
     assert list_rules(cluster) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="prune looks for links only within a stream")
 @on_directory_store
-def test_prune_keeps_the_target_of_a_symbolic_link_from_another_stream(cluster):
+@pytest.mark.parametrize("command", [["prune", "--keep", 1], ["rm", "sat-01/s/1"]], ids=["prune", "rm"])
+def test_symbolic_link_from_another_stream_outlives_its_target(cluster, command):
     for name, stream in [("a", "s"), ("b", "s"), ("a", "other")]:
         cluster.publish_file(name, stream)
     link = cluster.store / "objects/sat-01/other/00000001/a"
     link.unlink()
     link.symlink_to(cluster.store / "objects/sat-01/s/00000001/a")
-    cluster.run_command("archive-1", "prune", "--keep", 1)
-    assert link.exists()
+    cluster.run_command("archive-1", *command)
+    assert link.read_text() == "a" and not (cluster.store / "objects/sat-01/s/00000001").exists()

@@ -121,10 +121,8 @@ def test_satellite_gets_an_unwrapped_payload_only_after_its_upgrade(mixed_cluste
 
 
 @requires_old_release
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a pending pull keeps its unwrapped payload"
-)
-def test_pending_pull_reaches_a_replacement_satellite_of_the_old_release(mixed_cluster):
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["replaced", "deleted"])
+def test_pending_pull_reaches_a_replacement_satellite_of_the_old_release(mixed_cluster, is_deleted):
     cluster = mixed_cluster
     cluster.start_nodes(*cluster.nodes)
     cluster.upgrade_nodes(*cluster.nodes)
@@ -137,10 +135,17 @@ def test_pending_pull_reaches_a_replacement_satellite_of_the_old_release(mixed_c
     arguments = ["pull", "zlib.gz", "--stream", "old", "--to", "sat-01"]
     [transfer] = cluster.run_json("archive-1", *arguments)["transfers"]
     wait_until(lambda: cluster.get_status(transfer).get("payload_bytes") == payload_bytes)
+    if is_deleted:  # The pull keeps only the unwrapped payload.
+        cluster.run_command("archive-1", "rm", "shards/zlib.gz")
     cluster.upgraded_nodes.remove("sat-01")
     cluster.start_nodes("sat-01")
+    if is_deleted:
+        for node in ("archive-1", "sat-01"):
+            wait_until(lambda node=node: cluster.get_status(transfer, node).get("state") == "failed")
+            assert "cannot decode" in cluster.get_status(transfer, node)["reason"]
+        cluster.run_command("archive-1", "put", cluster.directory / "zlib.gz", "zlib.gz")
+        wait_until(lambda: cluster.get_status(transfer, "sat-01").get("state") != "failed")
     wait_until(lambda: cluster.get_status(transfer, "sat-01").get("state") in ("visible", "failed"))
     status = cluster.get_status(transfer, "sat-01")
-    if status["reason_code"] == "content_invalid":
-        pytest.fail(status["reason"])
+    assert status["state"] == "visible", status["reason"]
     assert Path(status["path"]).read_bytes() == (cluster.directory / "zlib.gz").read_bytes()

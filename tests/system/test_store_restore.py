@@ -97,6 +97,30 @@ def test_missing_files_can_be_put_back_or_abandoned(cluster):
     assert cluster.list_files() == {1: "a", 2: "b", 4: "d"}
 
 
+def test_one_command_abandons_every_lost_file_except_one_that_is_being_copied_back(cluster):
+    cluster.publish_file("a")
+    create_backup(cluster)
+    transfers = [
+        cluster.publish_file(name * 2, stream) for name, stream in [("b", "s"), ("c", "t"), ("d", "s")]
+    ]
+    restore_backup(cluster, "restarted")
+    cluster.accept_rollback()
+    for transfer in transfers:
+        wait_for_state(cluster, transfer, "failed")
+    key = "objects/sat-01/s/00000003"
+    (cluster.directory / "lost-store" / key).rename(cluster.store / key)
+    assert cluster.run_json("archive-1", "abandon", "--lost", "--dry-run")["file_count"] == 2
+    assert cluster.get_status(transfers[0])["state"] == "failed"
+    files = cluster.run_json("archive-1", "abandon", "--lost")["files"]
+    assert {file["id"] for file in files} == {transfer["id"] for transfer in transfers[:2]}
+    for transfer, state in zip(transfers, ["abandoned", "abandoned", "visible"], strict=True):
+        wait_for_state(cluster, transfer, state)
+    wait_until(lambda: not cluster.list_problem_kinds() & RESTORE_PROBLEMS)
+    assert "abandoned 0 lost files" in cluster.run_command("archive-1", "abandon", "--lost").stdout
+    cluster.run_command("archive-1", "abandon", "--lost", transfers[0]["id"], expected_status=2)
+    cluster.run_command("sat-01", "abandon", "--lost", expected_status=1)
+
+
 def lose_file(cluster):
     """Returns a missing file, and a function that copies it back."""
     cluster.publish_file("a")

@@ -16,8 +16,10 @@ struct DeletionRecord {
   std::vector<TransferId> returned_ids;
   bool is_vanished =
       false;  // Written by `prune --vanished`. `keys` is empty, so no backup removes its copies.
+  // Set instead of `ids` by a deletion of shards. It is unfinished while shard_deletions/ has that name.
+  std::string retirement_name;
 
-  OBT_FIELDS(ids, keys, is_finished, is_restated, returned_ids, is_vanished)
+  OBT_FIELDS(ids, keys, is_finished, is_restated, returned_ids, is_vanished, retirement_name)
   OBT_VERSION_1_FIELDS(ids, keys, is_finished)
 };
 

@@ -4,6 +4,7 @@
 
 #include "archive/files/published_files.h"
 #include "archive/files/restore_claims.h"
+#include "archive/object_store/store_reserve.h"
 #include "archive/status/status_text.h"
 #include "base/core/deferred_error.h"
 
@@ -28,7 +29,18 @@ void remove_objects(ObjectStore& store, const std::vector<std::string>& keys) {
   spdlog::info("event=files_deleted count={} first={}", keys.size(), keys.empty() ? "" : keys.front());
 }
 
+// No backup has these records, because a backup chooses when to apply a deletion of shards.
+std::string format_pending_deletion_key(const std::string& name) { return "shard_deletions/" + name; }
+
+void finish_logged_shard_deletion(ObjectStore& store, const std::string& name) {
+  const auto deletion = load_intact_record<Retirement>(store, format_pending_deletion_key(name));
+  if (!deletion) return;
+  write_using_reserve(store, [&] { record_shard_deletion(store, name, *deletion); });
+  store.remove_record(format_pending_deletion_key(name));
+}
+
 void finish_deletion(ObjectStore& store, const std::string& key, DeletionRecord record) {
+  if (!record.retirement_name.empty()) return finish_logged_shard_deletion(store, record.retirement_name);
   try {
     remove_objects(store, record.keys);
   } catch (const Error& error) {
@@ -121,6 +133,47 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files, Deletio
     if (file.is_missing && list_other_pushes_at_path(file).empty() && confirm_returned_file(*store_, file))
       store_->remove_object(format_file_key(file));
   }
+}
+
+// Each deletion of shards finishes the previous one before its own record is appended.
+void PublishedFiles::finish_last_shard_deletion(std::uint64_t end_index) const {
+  const std::uint64_t finished_count = catalog_.read_position(kFinishedSource);
+  for (std::uint64_t index = end_index; index-- > finished_count;) {
+    const std::string key = deletions_->format_key(index);
+    const std::optional<Bytes> bytes = deletions_->read_record(index);
+    const DeletionRecord record = bytes ? decode_record<DeletionRecord>(key, *bytes) : DeletionRecord();
+    if (!record.retirement_name.empty()) return finish_logged_shard_deletion(*store_, record.retirement_name);
+  }
+}
+
+void PublishedFiles::delete_shards(const Retirement& deletion, const ShardUsageReader& get_usage,
+                                   const BlockingJob& confirm_deletion) const {
+  const DeletionRecord record{.retirement_name = store_->create_staging_name()};
+  const std::string pending_key = format_pending_deletion_key(record.retirement_name);
+  const auto confirm_or_cancel = [&] {
+    try {
+      confirm_deletion();
+    } catch (...) {
+      store_->remove_record(pending_key);
+      throw;
+    }
+  };
+  try {
+    store_->create_record(pending_key, encode_record(deletion));
+    for (bool is_appended = false; !is_appended;) {
+      const LogPosition end = apply_new_deletions();
+      finish_last_shard_deletion(end.next_index);
+      confirm_or_cancel();
+      const LogSegment<DeletionRecord> segment = deletions_->append_record(end, record);
+      is_appended = !segment.records.empty() && !segment.is_restarted &&
+                    segment.records.front().retirement_name == record.retirement_name;
+    }
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kStorageExhausted) throw;
+    confirm_or_cancel();  // Only a deletion can make space for a record.
+  }
+  obt::delete_shards(*store_, deletion.entries, *deletion.deletion_time, get_usage, record.retirement_name);
+  store_->remove_record(pending_key);
 }
 
 // delete_files() appends its record and then looks for the object. This exposes it and then reads the

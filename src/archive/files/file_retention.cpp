@@ -189,7 +189,6 @@ class RetentionScan {
 
   void select_expired_members(const RetentionTask& task, KeptFiles kept_files, std::uint64_t required_count) {
     ExpiredFiles expired{&task};
-    bool keeps_link = false;
     const auto should_count = [&](const GroupStep& step) {
       if (expired.kept_steps.size() >= required_count) return false;
       std::optional<GroupStep> intact_step = check_kept_step(step, kept_files);
@@ -201,15 +200,13 @@ class RetentionScan {
                                     std::uint64_t) {
       std::vector<SurplusMember> expired_members;
       if (kept_files.evidence >= kRequiredEvidence) expired_members = select_deletable_members(step, members);
-      keeps_link = expired_members.size() < step.members.size() && report_symbolic_link(step.members);
-      if (keeps_link) return false;
       for (const SurplusMember& member : expired_members) expired.files.push_back(*member.file);
       if (expired.files.size() >= kMaximumExpiredBatchSize / 2)
         submit_existing_files({&task, {}, std::exchange(expired.files, {}), expired.kept_steps});
       return true;
     };
     visit_surplus_members(files_, *task.group, should_count, expire_members);
-    if (!keeps_link) submit_existing_files(std::move(expired));
+    submit_existing_files(std::move(expired));
   }
 
   // Returns the step with one intact member for each rank, and adds the evidence of its weakest rank.
@@ -249,26 +246,19 @@ class RetentionScan {
     KeptFiles kept_files{kept_count};
     std::set<std::string> expired_keys;
     std::vector<TransferStatus> expired_files;
-    bool keeps_link = false;
     files_.visit_indexed_files(task.stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> batch) {
       std::erase_if(batch, find_group_member);
       std::span<TransferStatus> remaining_files = batch;
       while (!remaining_files.empty() && !kept_files.is_complete()) {
         const std::size_t count = std::min<std::uint64_t>(remaining_files.size(),
                                                           kept_files.required_count - kept_files.keys.size());
-        keeps_link = report_symbolic_link(remaining_files.first(count));
-        if (keeps_link) return false;
         add_kept_files(remaining_files.first(count), kept_files);
         remaining_files = remaining_files.subspan(count);
       }
       for (TransferStatus& file : remaining_files) {
         const std::string key = format_file_key(file);
         if (kept_files.keys.contains(key) || !expired_keys.insert(key).second) continue;
-        if (!is_deletable(file, task.rule)) {
-          keeps_link = report_symbolic_link({&file, 1});
-          if (keeps_link) return false;
-          continue;
-        }
+        if (!is_deletable(file, task.rule)) continue;
         for (TransferStatus& push : files_.list_other_pushes_at_path(file)) {
           if (push.content->sha256 == file.content->sha256 && find_group_member(push) == nullptr)
             expired_files.push_back(std::move(push));
@@ -279,17 +269,7 @@ class RetentionScan {
         submit_existing_files({&task, kept_files.push_ids, std::exchange(expired_files, {})});
       return true;
     });
-    if (!keeps_link) submit_existing_files({&task, kept_files.push_ids, std::move(expired_files)});
-  }
-
-  // Returns whether a file in kept_files has a symbolic link, whose target may be in any expired file.
-  bool report_symbolic_link(std::span<const TransferStatus> kept_files) {
-    return std::ranges::any_of(kept_files, [this](const TransferStatus& file) {
-      const std::optional<Path> link = files_.find_symbolic_link(file);
-      if (link)
-        report_damage(file, fmt::format("{} is a symbolic link, so older files stay", link->string()));
-      return link.has_value();
-    });
+    submit_existing_files({&task, kept_files.push_ids, std::move(expired_files)});
   }
 
   void report_damage(const TransferStatus& file, const std::string& reason) {

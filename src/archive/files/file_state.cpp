@@ -167,19 +167,6 @@ std::vector<StoredFileState> PublishedFiles::read_file_states(std::span<const Tr
   return states;
 }
 
-std::optional<Path> PublishedFiles::find_symbolic_link(const TransferStatus& file) const {
-  if (store_->is_remote() || file.direction != Direction::kPush) return std::nullopt;
-  const std::string key = format_file_key(file);
-  Path directory = store_->format_location(key.substr(0, key.size() - get_object_name(key).size() - 1));
-  std::error_code error;  // inspect_objects() reports an absent or unreadable object.
-  if (std::filesystem::is_symlink(directory, error)) return directory;
-  for (std::filesystem::recursive_directory_iterator entry(directory, error), end; entry != end;
-       entry.increment(error)) {
-    if (entry->is_symlink(error)) return entry->path();
-  }
-  return std::nullopt;
-}
-
 void PublishedFiles::mark_incomplete_files(std::span<TransferStatus> files) const {
   std::multiset<std::string> keys;
   for (const TransferStatus& file : files) keys.insert(format_file_key(file));

@@ -298,6 +298,20 @@ void PublishedFiles::visit_vanished_files(CatalogQuery query, const BatchVisitor
   visit_contradicted_files(std::move(query), visitor);
 }
 
+void PublishedFiles::visit_lost_files(const BatchVisitor& visitor) const {
+  apply_new_deletions();
+  CatalogQuery query{.direction = Direction::kPush, .states = {TransferState::kFailed}};
+  do {
+    std::vector<TransferStatus> files = list_next_page(catalog_, query);
+    std::erase_if(files, [](const TransferStatus& file) { return !file.is_missing; });
+    mark_absent_files(files);
+    std::erase_if(files, [this](const TransferStatus& file) {
+      return !file.is_deleted && list_other_pushes_at_path(file).empty();
+    });
+    if (!files.empty()) visitor(std::move(files));
+  } while (query.before);
+}
+
 FilePage PublishedFiles::list_reappeared_files(CatalogQuery query) const {
   FilePage page;
   if (query.direction != Direction::kPush) return page;  // A restored inbox uses its paths again.

@@ -4,6 +4,7 @@
 #include "archive/files/deletion_record.h"
 #include "archive/files/file_state.h"
 #include "archive/object_store/record_log.h"
+#include "archive/shards/shard_deletion.h"
 #include "archive/status/catalog.h"
 #include "format/manifest/restore_path.h"
 
@@ -44,9 +45,6 @@ class PublishedFiles {
   std::vector<StoredFileState> inspect_objects(std::span<const TransferStatus> pushes,
                                                HashPolicy policy) const;
 
-  // Returns the path of a symbolic link at or below the sequence directory of a push in a directory store.
-  std::optional<Path> find_symbolic_link(const TransferStatus& file) const;
-
   void mark_absent_files(std::span<TransferStatus> files) const;  // Sets is_deleted.
   // Also of those that are too short, or whose path has the file of another push.
   void mark_incomplete_files(std::span<TransferStatus> files) const;
@@ -69,6 +67,9 @@ class PublishedFiles {
   std::string resolve_node_spelling(const std::string& name, const std::string& default_name) const;
   // Visits the files that are absent although no deletion is recorded.
   void visit_vanished_files(CatalogQuery query, const BatchVisitor& visitor) const;
+  // Visits the files that are logged as missing and are not abandoned. It omits those that are being copied
+  // back.
+  void visit_lost_files(const BatchVisitor& visitor) const;
   // The deleted pushes that have an object at their paths again, as after a restore from a plain copy.
   FilePage list_reappeared_files(CatalogQuery query) const;
   // Visits batches of the catalog's undeleted files by descending sequence number, while `visitor` returns
@@ -105,6 +106,11 @@ class PublishedFiles {
   void delete_unpulled_files(
       std::vector<TransferStatus>& files, DeletionKind kind = DeletionKind::kRemoval,
       const BlockingJob& confirm_deletion = [] {}) const;
+  // Archive only. The deletion log orders it among the others: confirm_deletion() sees the effect of each
+  // earlier deletion of shards, and may throw.
+  void delete_shards(
+      const Retirement& deletion, const ShardUsageReader& get_usage,
+      const BlockingJob& confirm_deletion = [] {}) const;
   // Archive only. On return, each deletion is either in the catalog, or will see the existing restore claims.
   void fence_deletions() const;
   // Archive only. Applies every gateway's deletions to the catalog, and finishes the interrupted ones.
@@ -127,6 +133,7 @@ class PublishedFiles {
   // Returns the record's index. It updates `record` if other deletions precede it.
   std::uint64_t append_deletion_record(std::span<const TransferStatus> pushes, DeletionKind kind,
                                        DeletionRecord& record, const BlockingJob& confirm_deletion) const;
+  void finish_last_shard_deletion(std::uint64_t end_index) const;
   DeletionRecord omit_needed_paths(DeletionRecord record) const;
   void delete_inbox_files(std::span<const TransferStatus> files, DeletionKind kind) const;
   void require_unpulled_files(std::span<const TransferStatus> files) const;

@@ -34,7 +34,8 @@ class ObjectStoreArchive final : public Archive {
 std::unique_ptr<ObjectStore> open_object_store(const ArchiveConfig& config, const std::string& owner_name,
                                                FileSystem& file_system, RandomSource& random) {
   if (config.store.starts_with("s3://")) return create_s3_store(config, owner_name, random);
-  return create_directory_store({.root = config.store, .owner_name = owner_name}, file_system, random);
+  return create_directory_store(
+      {.root = config.store, .owner_name = owner_name, .replaces_symbolic_links = true}, file_system, random);
 }
 
 std::unique_ptr<Archive> open_archive(const ArchiveConfig& config, const std::string& gateway_name,

@@ -122,6 +122,10 @@ bool is_payload_spilled(const CustodyStore& store, const TransferId& id) {
   return gateway_store != nullptr && gateway_store->get_spill_area().has_payload(id);
 }
 
+bool is_spilling_slowly(const CustodyStore& gateway_store) {
+  return dynamic_cast<const GatewayStore&>(gateway_store).get_spill_area().is_store_slow();
+}
+
 bool is_disk_shared(const CustodyStore& store) {
   const auto* gateway_store = dynamic_cast<const GatewayStore*>(&store);
   return gateway_store != nullptr && gateway_store->is_disk_shared();

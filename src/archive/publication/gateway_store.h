@@ -29,5 +29,6 @@ bool is_disk_shared(const CustodyStore& store);
 bool is_payload_spilled(const CustodyStore& store, const TransferId& id);
 // The bytes that a sender may have under way. They are few while spilled fragments are being rejected.
 std::uint64_t compute_gateway_credit(const CustodyStore& store);
+bool is_spilling_slowly(const CustodyStore& gateway_store);
 
 }  // namespace obt

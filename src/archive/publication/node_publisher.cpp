@@ -373,6 +373,7 @@ void NodePublisher::handle_batch_result(const BatchSegment& segment, std::size_t
   handle_segment(segment);
   if (!segment.is_at_end) return start_snapshot_search();
   has_searched_snapshot_ = false;
+  has_read_log_ = true;
   const std::vector callbacks(refresh_callbacks_.begin(), refresh_callbacks_.begin() + callback_count);
   refresh_callbacks_.erase(refresh_callbacks_.begin(), refresh_callbacks_.begin() + callback_count);
   for (const auto& callback : callbacks) callback();

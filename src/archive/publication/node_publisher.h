@@ -30,7 +30,8 @@ class NodePublisher {
 
   // An epoch closes the log: it may lack outcomes, so it decides no push until its node has reported them.
   bool is_closed() const;
-  std::vector<NodeId> list_awaited_gateways() const;  // A closed log also waits for their outcomes.
+  std::vector<NodeId> list_awaited_gateways() const;   // A closed log also waits for their outcomes.
+  bool has_read_log() const { return has_read_log_; }  // Until then, is_closed() may be a false positive.
   bool has_former_name() const { return assignment_.generation > 1; }
   const std::string& get_log_key() const { return log_.get_key(); }
   std::uint64_t get_log_end() const { return position_.next_index; }
@@ -107,6 +108,7 @@ class NodePublisher {
   std::vector<std::function<void()>> refresh_callbacks_;
   bool is_caught_up_ = false;           // The last log operation reached the end of the log.
   bool has_searched_snapshot_ = false;  // Since it was last caught up.
+  bool has_read_log_ = false;
   bool has_disk_history_ = false;
   bool is_log_busy_ = false;
   std::optional<std::string> log_error_;

@@ -84,6 +84,11 @@ NodePublisher* Publisher::find_node(NodeId orbital_node) const {
   return node == nodes_.end() ? nullptr : node->second.get();
 }
 
+bool Publisher::has_log_state(NodeId orbital_node) const {
+  return nodes_.contains(orbital_node) ||
+         stored_states_.contains(context_->environment.cluster.get_node(orbital_node).name);
+}
+
 NodePublisher& Publisher::get_node(NodeId orbital_node) {
   if (NodePublisher* node = find_node(orbital_node)) return *node;
   const NodeConfig& config = context_->environment.cluster.get_node(orbital_node);

@@ -144,6 +144,7 @@ class Publisher {
   void set_recovering(bool is_recovering);
   NodePublisher& get_node(NodeId orbital_node);         // Loads its log. The node must be in the cluster.
   NodePublisher* find_node(NodeId orbital_node) const;  // Null unless its log is loaded.
+  bool has_log_state(NodeId orbital_node) const;        // Its log is loaded, or was by an earlier process.
   std::map<std::string, std::uint64_t> list_log_ends() const;  // Of the loaded logs, by name.
 
   Obstacle find_obstacle(const TransferId& id) const;

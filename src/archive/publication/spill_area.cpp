@@ -14,6 +14,8 @@ constexpr std::size_t kMaximumRemoteWriteCount = 32;
 constexpr std::size_t kConcurrentChunkRemovalCount = 16;
 constexpr Duration kRetryDelay = 2s;
 constexpr Duration kProbeDelay = 200ms;
+constexpr Duration kSlowSpillTime = 500ms;
+constexpr Duration kSlowSpillLifetime = 4s;  // A station measures its forwarding rate over this time.
 constexpr ProblemKind kSpillBlocked{"publication_blocked", Severity::kCritical};
 
 bool can_append_fragment(const SpillChunk& chunk, const Fragment& last, const Fragment& next) {
@@ -189,7 +191,7 @@ void SpillArea::write_fragment(Fragment fragment, std::function<void(WriteOutcom
     const SpillChunk chunk{
         .descriptor = descriptor, .offset = fragment.offset, .serial_number = next_serial_number_++};
     own_serial_numbers_.add_range({chunk.serial_number, chunk.serial_number + 1});
-    unfinished_serial_numbers_.insert(chunk.serial_number);
+    write_start_times_[chunk.serial_number] = loop_.get_time();
     position = queued_writes_.insert(
         position, std::make_shared<ChunkWrite>(ChunkWrite{payloads_.at(descriptor.id).storage, chunk}));
   }
@@ -244,8 +246,15 @@ void SpillArea::finish_write(ChunkWrite& write) {
     }
   }
   for (const auto& callback : write.callbacks) callback(write.outcome);
-  unfinished_serial_numbers_.erase(write.chunk.serial_number);
+  if (loop_.get_time() - write_start_times_.extract(write.chunk.serial_number).mapped() >= kSlowSpillTime)
+    slow_write_expiry_ = loop_.get_time() + kSlowSpillLifetime;
   notify_waiters();
+}
+
+bool SpillArea::is_store_slow() const {
+  const MonotonicTime now = loop_.get_time();
+  return now < slow_write_expiry_ ||
+         (!write_start_times_.empty() && now - write_start_times_.begin()->second >= kSlowSpillTime);
 }
 
 void SpillArea::wait_for_writes(std::function<void()> callback) {
@@ -254,8 +263,8 @@ void SpillArea::wait_for_writes(std::function<void()> callback) {
 }
 
 void SpillArea::notify_waiters() {
-  while (!waiters_.empty() && (unfinished_serial_numbers_.empty() ||
-                               *unfinished_serial_numbers_.begin() >= waiters_.front().end_serial_number)) {
+  while (!waiters_.empty() && (write_start_times_.empty() ||
+                               write_start_times_.begin()->first >= waiters_.front().end_serial_number)) {
     const Waiter waiter = std::move(waiters_.front());
     waiters_.pop_front();
     waiter.callback();

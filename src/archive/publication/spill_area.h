@@ -27,6 +27,7 @@ class SpillArea {
   std::vector<PayloadDescriptor> list_payloads() const;
   std::uint64_t get_pending_bytes() const { return pending_bytes_; }
   bool is_rejecting_writes() const { return is_store_unavailable_; }
+  bool is_store_slow() const;  // Whether a write is waiting long for the store, or has just done so.
   void write_fragment(Fragment fragment, std::function<void(WriteOutcome)> callback);
   // Calls back, possibly at once, when all earlier write_fragment() calls have called back.
   void wait_for_writes(std::function<void()> callback);
@@ -98,7 +99,8 @@ class SpillArea {
   DiskIntegrity::ScrubObserver listing_observer_;
   std::vector<SharedWrite> queued_writes_;
   std::uint64_t next_serial_number_ = 0;
-  std::set<std::uint64_t> unfinished_serial_numbers_;
+  std::map<std::uint64_t, MonotonicTime> write_start_times_;  // Of the unfinished writes, by serial number.
+  MonotonicTime slow_write_expiry_;
   std::deque<Waiter> waiters_;
   std::uint64_t pending_bytes_ = 0;
   std::vector<SpillChunk> obsolete_chunks_;

@@ -100,7 +100,7 @@ void ArchiveMonitor::start_probe() {
           error = Error(ErrorCode::kInvalidArgument, "{}. {}", obstacle_->message, obstacle_->remedy);
         if (probe->has_begun_epoch) error.reset();  // The obstacle reports the failure of a later step.
         for (const EventLoop::Completion& completion : acceptances) completion(error);
-        probe_observers.notify_observers();
+        listener_->handle_probe_end();
       });
 }
 
@@ -184,7 +184,7 @@ void ArchiveMonitor::finish_probe(Probe probe, const std::optional<Error>& error
     report_unavailability(error->what(),
                           error->get_code() == ErrorCode::kStorageExhausted && is_store_identified_);
   // The obstacle of a full store may be unchanged.
-  if (obstacle_ && is_store_readable_ && !was_readable) obstacle_observers.notify_observers();
+  if (obstacle_ && is_store_readable_ && !was_readable) listener_->handle_store_obstacle();
 }
 
 void ArchiveMonitor::handle_probe_result(Probe probe) {
@@ -209,7 +209,7 @@ void ArchiveMonitor::handle_probe_result(Probe probe) {
   if (probe.epoch->number > get_epoch()) {
     spdlog::info("event=archive_epoch_found epoch={}", probe.epoch->number);
     registry_.set_epoch(*probe.epoch);
-    epoch_observers.notify_observers();
+    listener_->handle_new_epoch();
   }
   const std::optional<ArchiveObstacle> obstacle =
       probe.failed_receipts.empty() ? std::nullopt : std::optional(explain_rollback(probe));
@@ -269,7 +269,7 @@ void ArchiveMonitor::set_obstacle(std::optional<ArchiveObstacle> obstacle) {
   if (obstacle_)
     context_.problems.report_problem(obstacle_->kind,
                                      {.message = obstacle_->message, .remedy = obstacle_->remedy});
-  obstacle_observers.notify_observers();
+  listener_->handle_store_obstacle();
 }
 
 }  // namespace obt

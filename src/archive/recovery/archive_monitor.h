@@ -4,7 +4,6 @@
 
 #include "archive/object_store/guarded_store.h"
 #include "archive/recovery/archive_identity.h"
-#include "base/core/observer_list.h"
 #include "custody/messaging/node_context.h"
 
 namespace obt {
@@ -17,10 +16,19 @@ struct ArchiveObstacle {
   bool is_store_full = false;  // The store is otherwise usable.
 };
 
+class ArchiveListener {
+ public:
+  virtual ~ArchiveListener() = default;
+  virtual void handle_store_obstacle() {}  // ArchiveMonitor::get_obstacle() has changed.
+  virtual void handle_new_epoch() {}       // Before the gateway writes in it.
+  virtual void handle_probe_end() {}
+};
+
 class ArchiveMonitor {
  public:
   // Blocks for a first probe, which includes the migration.
   ArchiveMonitor(NodeContext& context, GuardedStore& store, StoreMigration migrate_store);
+  void set_listener(ArchiveListener& listener) { listener_ = &listener; }  // For the later probes.
 
   const std::optional<ArchiveObstacle>& get_obstacle() const { return obstacle_; }
   bool is_store_identified() const { return is_store_identified_; }
@@ -41,10 +49,6 @@ class ArchiveMonitor {
   // Begins an epoch: the operator declares that the store is the archive, whatever it lacks.
   void accept_store(EventLoop::Completion completion);
   void repeat_store_check() { was_store_intact_ = false; }  // The next probe calls migrate_store again.
-
-  ObserverList<> obstacle_observers;
-  ObserverList<> epoch_observers;  // Before the gateway writes in the new epoch.
-  ObserverList<> probe_observers;
 
  private:
   struct Memory {
@@ -92,6 +96,8 @@ class ArchiveMonitor {
   LogRegistry& registry_;
   const StoreMigration migrate_store_;
   const std::string name_ = context_.get_name(context_.self);
+  ArchiveListener null_listener_;
+  ArchiveListener* listener_ = &null_listener_;
   Memory memory_;
   std::map<NodeId, std::uint64_t> recovered_epochs_;
   std::optional<ArchiveObstacle> obstacle_;

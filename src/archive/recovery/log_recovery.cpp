@@ -51,14 +51,15 @@ std::vector<PublicationOutcome> create_restatements(const PublishedFiles& files,
 }
 
 LogRecovery::LogRecovery(const NodeContext& context, ArchiveMonitor& monitor, Catalog& catalog,
-                         std::shared_ptr<ObjectStore> store, Publisher& publisher)
+                         std::shared_ptr<ObjectStore> store, Publisher& publisher,
+                         std::function<void()> handle_completion)
     : context_(context),
       monitor_(monitor),
       catalog_(catalog),
       store_(std::move(store)),
-      publisher_(publisher) {
+      publisher_(publisher),
+      handle_completion_(std::move(handle_completion)) {
   monitor_.record_recovery(context_.self, read_node_record<std::uint64_t>(context.store, kEpochRecord));
-  monitor_.epoch_observers.add_observer([this] { start_recovery(); });
   start_recovery();
 }
 
@@ -153,7 +154,11 @@ void LogRecovery::resolve_differences(Differences differences, std::uint64_t epo
     catalog_.amend_status(std::move(status));
   }
   for (TransferStatus& file : differences.unmirrored_files) catalog_.amend_status(std::move(file));
-  const std::vector<NodeId> nodes = context_.cluster.list_nodes(Role::kOrbital);
+  // This gateway can add only outcomes, and the chains of a log that it has followed.
+  std::vector<NodeId> nodes = context_.cluster.list_nodes(Role::kOrbital);
+  std::erase_if(nodes, [&](NodeId node) {
+    return differences.lost_outcomes[context_.get_name(node)].empty() && !publisher_.has_log_state(node);
+  });
   const auto finish_step = [this, epoch, remaining_count = std::make_shared<std::size_t>(nodes.size() + 1)] {
     if (--*remaining_count == 0) finish_recovery(epoch);
   };
@@ -173,7 +178,7 @@ void LogRecovery::finish_recovery(std::uint64_t epoch) {
   monitor_.record_recovery(context_.self, epoch);
   put_node_record(context_.store, kEpochRecord, epoch);
   publisher_.set_recovering(false);
-  completion_observers.notify_observers();
+  handle_completion_();
 }
 
 }  // namespace obt

@@ -15,11 +15,11 @@ std::vector<PublicationOutcome> create_restatements(const PublishedFiles& files,
 class LogRecovery {
  public:
   LogRecovery(const NodeContext& context, ArchiveMonitor& monitor, Catalog& catalog,
-              std::shared_ptr<ObjectStore> store, Publisher& publisher);
+              std::shared_ptr<ObjectStore> store, Publisher& publisher,
+              std::function<void()> handle_completion);
 
+  void start_recovery();  // Of the current epoch, unless that is finished.
   bool is_finished() const { return monitor_.has_recovered(context_.self); }
-
-  ObserverList<> completion_observers;
 
  private:
   struct Differences {
@@ -28,7 +28,6 @@ class LogRecovery {
     std::vector<TransferStatus> unmirrored_files;  // They are missing, and get no record.
   };
 
-  void start_recovery();
   JobAttempt prepare_comparison();
   void compare_log(const std::string& node_name, Differences& differences) const;
   void resolve_differences(Differences differences, std::uint64_t epoch);
@@ -40,6 +39,7 @@ class LogRecovery {
   const std::shared_ptr<ObjectStore> store_;
   const PublishedFiles files_{catalog_, store_};
   Publisher& publisher_;
+  const std::function<void()> handle_completion_;
   RetriedJob comparison_job_{context_.loop,
                              context_.problems,
                              {.subject = "recovery", .action = "compare the catalog with the store"},

@@ -30,11 +30,13 @@ void validate_outcome(const TransferStatus& status) {
 
 }  // namespace
 
-OutcomeReconciler::OutcomeReconciler(NodeContext& context, MessageRouter& router, ArchiveMonitor& monitor,
-                                     const LogRecovery& recovery, CatalogIndexer& indexer, Catalog& catalog,
+OutcomeReconciler::OutcomeReconciler(NodeContext& context, const PeerTable& peers, MessageRouter& router,
+                                     ArchiveMonitor& monitor, const LogRecovery& recovery,
+                                     CatalogIndexer& indexer, Catalog& catalog,
                                      std::shared_ptr<ObjectStore> store, Publisher& publisher,
                                      std::function<bool(NodeId)> is_survey_blocked)
     : context_(context),
+      peers_(peers),
       router_(router),
       monitor_(monitor),
       recovery_(recovery),
@@ -52,6 +54,15 @@ OutcomeReconciler::OutcomeReconciler(NodeContext& context, MessageRouter& router
 
 void OutcomeReconciler::handle_new_epoch() {
   for (auto& [node, state] : nodes_) state.next_query_time = {};
+  handle_ownership_change();
+}
+
+// Only its owner reopens a log, so no other gateway needs to load it.
+void OutcomeReconciler::handle_ownership_change() {
+  if (monitor_.get_epoch() == 0) return;
+  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
+    if (peers_.select_gateway(node) == context_.self) publisher_.get_node(node);
+  }
   problem_timer_.arm_after(kProblemInterval);
 }
 
@@ -59,32 +70,24 @@ std::optional<Reason> OutcomeReconciler::find_wait_reason(NodeId orbital_node) c
   if (monitor_.get_epoch() == 0 || !context_.is_orbital(orbital_node) ||
       !publisher_.get_node(orbital_node).is_closed())
     return std::nullopt;
-  if (const std::vector<NodeId> gateways = publisher_.get_node(orbital_node).list_awaited_gateways();
-      !gateways.empty()) {
-    return Reason{
-        ReasonCode::kWaitingForReport,
-        fmt::format("waiting for {} to report which files were published before the archive was restored",
-                    format_node_names(context_, gateways))};
-  }
+  const std::vector<NodeId> gateways = publisher_.get_node(orbital_node).list_awaited_gateways();
   return Reason{
       ReasonCode::kWaitingForReport,
-      fmt::format("waiting for {} to report which files it published before the archive was restored",
-                  context_.get_name(orbital_node))};
+      fmt::format("waiting for {} to report which files {} published before the archive was restored",
+                  gateways.empty() ? context_.get_name(orbital_node) : format_node_names(context_, gateways),
+                  gateways.empty() ? "it" : "were")};
 }
 
 void OutcomeReconciler::report_closed_logs() {
-  if (!publisher_.has_read_logs()) return problem_timer_.arm_after(kProblemInterval);
   for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
+    const NodePublisher* log = publisher_.find_node(node);
+    if (log == nullptr) continue;
     const std::string name = context_.get_name(node);
     const std::optional<Reason> reason = find_wait_reason(node);
-    if (!reason) {
-      context_.problems.clear_problem(kStreamsAwaitReport, name);
-      continue;
-    }
-    problem_timer_.arm_after(kProblemInterval);
-    const std::vector<NodeId> gateways = publisher_.get_node(node).list_awaited_gateways();
+    if (reason) problem_timer_.arm_after(kProblemInterval);
+    const std::vector<NodeId> gateways = log->list_awaited_gateways();
     // The node is not queried until the survey has linked its chain, and streams_await_node names that cause.
-    if (gateways.empty() && is_survey_blocked_(node)) {
+    if (!reason || !log->has_read_log() || (gateways.empty() && is_survey_blocked_(node))) {
       context_.problems.clear_problem(kStreamsAwaitReport, name);
       continue;
     }

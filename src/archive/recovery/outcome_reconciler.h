@@ -10,12 +10,13 @@ namespace obt {
 
 class OutcomeReconciler {
  public:
-  OutcomeReconciler(NodeContext& context, MessageRouter& router, ArchiveMonitor& monitor,
-                    const LogRecovery& recovery, CatalogIndexer& indexer, Catalog& catalog,
-                    std::shared_ptr<ObjectStore> store, Publisher& publisher,
+  OutcomeReconciler(NodeContext& context, const PeerTable& peers, MessageRouter& router,
+                    ArchiveMonitor& monitor, const LogRecovery& recovery, CatalogIndexer& indexer,
+                    Catalog& catalog, std::shared_ptr<ObjectStore> store, Publisher& publisher,
                     std::function<bool(NodeId orbital_node)> is_survey_blocked);
 
   void handle_new_epoch();
+  void handle_ownership_change();
   void handle_report(NodeId orbital_node);  // The node is in contact, and its running chain is linked.
   std::optional<Reason> find_wait_reason(NodeId orbital_node) const;  // Set while the node's log is closed.
 
@@ -63,6 +64,7 @@ class OutcomeReconciler {
   void report_closed_logs();
 
   NodeContext& context_;
+  const PeerTable& peers_;
   MessageRouter& router_;
   ArchiveMonitor& monitor_;
   const LogRecovery& recovery_;

@@ -1,12 +1,14 @@
 #include "archive/recovery/receipt_issuer.h"
 
 #include "archive/recovery/receipt_book.h"
+#include "custody/messaging/gateway_assignment.h"
 
 namespace obt {
 namespace {
 
 // A faulty node must not use up the epoch numbers, which tickets have 20 bits for.
 constexpr std::uint64_t kMaximumLostEpochCount = 256;
+constexpr std::size_t kWitnessesPerRole = 4;  // Stations, and other gateways, that get the receipts of a log.
 
 }  // namespace
 
@@ -18,14 +20,13 @@ ReceiptIssuer::ReceiptIssuer(NodeContext& context, PeerTable& peers, MessageRout
       monitor_(monitor),
       registry_(monitor.get_registry()) {
   router_.add_handler<ReceiptReport>(std::bind_front(&ReceiptIssuer::handle_report, this));
-  peers_.contact_observers.add_observer([this](NodeId peer, ContactState state) {
-    informed_peers_.erase(peer);
-    reported_peers_.erase(peer);
-    // Only the stations may now know of that gateway's last records.
-    if (context_.is_gateway(peer) && state != ContactState::kOpen) reported_peers_.clear();
-  });
-  monitor_.epoch_observers.add_observer([this] { informed_peers_.clear(); });
-  monitor_.probe_observers.add_observer([this] { send_updates(); });
+}
+
+void ReceiptIssuer::handle_contact_change(NodeId peer, ContactState state) {
+  informed_peers_.erase(peer);
+  reported_peers_.erase(peer);
+  // Only the stations may now know of that gateway's last records.
+  if (context_.is_gateway(peer) && state != ContactState::kOpen) reported_peers_.clear();
 }
 
 void ReceiptIssuer::handle_report(const MessageOrigin& origin, const ReceiptReport& report) {
@@ -46,6 +47,25 @@ void ReceiptIssuer::handle_report(const MessageOrigin& origin, const ReceiptRepo
   }
 }
 
+// The witnesses are selected among the nodes in contact, so a silent one costs no copy of a receipt.
+std::map<NodeId, std::vector<Receipt>> ReceiptIssuer::assign_raised_receipts() {
+  std::map<NodeId, std::vector<Receipt>> assigned_receipts;
+  std::vector<NodeId> peers(peers_.get_open_peers().begin(), peers_.get_open_peers().end());
+  const std::span stations =
+      std::ranges::partition(peers, [&](NodeId id) { return context_.is_gateway(id); });
+  const std::span gateways(peers.data(), peers.size() - stations.size());
+  for (const Receipt& receipt : registry_.take_raised_receipts()) {
+    const std::uint32_t log_hash = compute_crc32c(as_bytes(receipt.log));
+    for (const std::span candidates : {stations, gateways}) {
+      const std::span witnesses = candidates.first(std::min(candidates.size(), kWitnessesPerRole));
+      std::ranges::partial_sort(candidates, candidates.begin() + std::ssize(witnesses), std::greater(),
+                                [&](NodeId id) { return compute_rendezvous_weight(log_hash, id); });
+      for (const NodeId witness : witnesses) assigned_receipts[witness].push_back(receipt);
+    }
+  }
+  return assigned_receipts;
+}
+
 void ReceiptIssuer::send_updates() {
   // The other gateways verify the evidence themselves, and stop too.
   if (const std::vector<Receipt>& evidence = monitor_.get_failed_receipts(); !evidence.empty()) {
@@ -55,7 +75,8 @@ void ReceiptIssuer::send_updates() {
   if (monitor_.get_obstacle()) return;
   const std::uint64_t generation = monitor_.get_epoch() + 1;
   const bool is_recovering = !monitor_.has_recovered(context_.self);
-  if (std::exchange(was_recovering_, is_recovering) != is_recovering) informed_peers_.clear();
+  const std::pair state(generation, is_recovering);
+  if (std::exchange(announced_state_, state) != state) informed_peers_.clear();
   const std::vector<Receipt> unverified = registry_.list_unverified_receipts();
   std::erase_if(unanswered_reports_, [&](const auto& report) {
     // A receipt of an earlier epoch is not compared, and counts again if a restore undoes this epoch.
@@ -66,9 +87,9 @@ void ReceiptIssuer::send_updates() {
                                                      .is_recovering = is_recovering});
     return true;
   });
-  std::vector<Receipt> receipts = registry_.take_raised_receipts();
-  receipts.resize(std::min(receipts.size(), kMaximumReceiptCount));
+  std::map<NodeId, std::vector<Receipt>> assigned_receipts = assign_raised_receipts();
   for (const NodeId peer : peers_.get_open_peers()) {
+    const std::vector<Receipt>& receipts = assigned_receipts[peer];
     const bool is_report_requested = !reported_peers_.contains(peer);
     if (informed_peers_.insert(peer).second || is_report_requested || !receipts.empty())
       router_.send_message(peer, ReceiptUpdate{is_report_requested, generation, receipts, {}, is_recovering});

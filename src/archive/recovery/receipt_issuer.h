@@ -1,4 +1,5 @@
-// Gives a gateway's receipts to the ground nodes, and has those of every node compared with the store.
+// Gives a gateway's receipts to a few ground nodes for each log, and has those of every node compared with
+// the store.
 #pragma once
 
 #include "archive/recovery/archive_monitor.h"
@@ -11,9 +12,12 @@ class ReceiptIssuer {
  public:
   ReceiptIssuer(NodeContext& context, PeerTable& peers, MessageRouter& router, ArchiveMonitor& monitor);
 
+  void handle_contact_change(NodeId peer, ContactState state);
+  void send_updates();  // After each probe.
+
  private:
   void handle_report(const MessageOrigin& origin, const ReceiptReport& report);
-  void send_updates();
+  std::map<NodeId, std::vector<Receipt>> assign_raised_receipts();  // To their witnesses.
 
   NodeContext& context_;
   PeerTable& peers_;
@@ -22,8 +26,8 @@ class ReceiptIssuer {
   LogRegistry& registry_;
   std::map<NodeId, std::vector<Receipt>> unanswered_reports_;  // Those that have superseded receipts.
   std::set<NodeId> reported_peers_;                            // Since their contacts opened.
-  std::set<NodeId> informed_peers_;                            // They know the epoch.
-  bool was_recovering_ = false;
+  std::set<NodeId> informed_peers_;                            // They know announced_state_.
+  std::pair<std::uint64_t, bool> announced_state_;             // ReceiptUpdate::generation and is_recovering.
 };
 
 }  // namespace obt

@@ -36,6 +36,16 @@ void delete_without_records(ObjectStore& store, std::span<const ShardEntry> entr
   sweep_unused_keys(store, get_usage);
 }
 
+// Returns the indexes of `shards`, the oldest first.
+std::vector<std::size_t> sort_by_put_order(std::span<const ShardEntry> shards) {
+  std::vector<std::size_t> indexes(shards.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::stable_sort(indexes, {}, [&](std::size_t index) {
+    return std::pair(get_put_number(shards[index]), shards[index].put_time);
+  });
+  return indexes;
+}
+
 }  // namespace
 
 void request_collection(ObjectStore& store, std::vector<ShardEntry> replaced_entries) {
@@ -49,14 +59,13 @@ void record_shard_deletion(ObjectStore& store, const std::string& name, const Re
 }
 
 void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time,
-                   const ShardUsageReader& get_usage) {
+                   const ShardUsageReader& get_usage, std::string name) {
   OBT_CHECK(!entries.empty());
-  const std::string name = store.create_staging_name();
+  if (name.empty()) name = store.create_staging_name();
   const Retirement deletion{{entries.begin(), entries.end()}, time};
   const auto create_retirement = [&] {
     store.create_record(join_key(kShardRetirementsKey, name), encode_record(deletion));
   };
-  // `name` is new, so no earlier attempt can have finished.
   const auto record_new_deletion = [&] {
     create_retirement();
     apply_deletion(store, name, deletion);
@@ -115,11 +124,7 @@ std::vector<Retirement> list_shard_deletions(ObjectStore& store) {
 
 std::vector<ShardEntry> select_expired_shards(std::vector<ShardEntry> shards,
                                               const ShardRetentionRule& rule) {
-  std::vector<std::size_t> indexes(shards.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  std::ranges::stable_sort(indexes, {}, [&](std::size_t index) {
-    return std::pair(get_put_number(shards[index]), shards[index].put_time);
-  });
+  std::vector<std::size_t> indexes = sort_by_put_order(shards);
   std::size_t expired_count = indexes.size() - std::min<std::size_t>(indexes.size(), rule.kept_count);
   // The shards without put_time are first, in no known order. If the rule keeps one, it may be any.
   if (expired_count < indexes.size() && !shards[indexes[expired_count]].put_time) expired_count = 0;
@@ -132,6 +137,14 @@ std::vector<ShardEntry> select_expired_shards(std::vector<ShardEntry> shards,
       expired_shards.push_back(std::move(shard));
   }
   return expired_shards;
+}
+
+std::vector<std::string> list_newest_shards(std::span<const ShardEntry> shards, std::uint64_t count) {
+  const std::vector<std::size_t> indexes = sort_by_put_order(shards);
+  std::vector<std::string> names;
+  for (const std::size_t index : std::span(indexes).last(std::min<std::size_t>(count, indexes.size())))
+    names.push_back(shards[index].object);
+  return names;
 }
 
 }  // namespace obt

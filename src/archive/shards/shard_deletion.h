@@ -22,9 +22,10 @@ struct ShardRetentionRule {
 void request_collection(ObjectStore& store, std::vector<ShardEntry> replaced_entries);
 
 // Records the deletion first, so that finish_shard_deletion() can repeat it after a crash. In a full store,
-// it also removes the names and the content that get_usage() does not need.
+// it also removes the names and the content that get_usage() does not need. `name` is that of the Retirement,
+// or empty for a new one.
 void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time,
-                   const ShardUsageReader& get_usage);
+                   const ShardUsageReader& get_usage, std::string name = "");
 void record_shard_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion);
 // Deletes `entry` and the earlier versions of its name without a write. Does nothing, and returns false, if
 // one of their records has a payload of `usage`.
@@ -36,5 +37,7 @@ std::vector<Retirement> list_shard_deletions(ObjectStore& store);  // The oldest
 // Keeps the order of `shards`. A shard without put_time is not known to precede put_before, or another such
 // shard.
 std::vector<ShardEntry> select_expired_shards(std::vector<ShardEntry> shards, const ShardRetentionRule& rule);
+// The names of the `count` shards that were put last.
+std::vector<std::string> list_newest_shards(std::span<const ShardEntry> shards, std::uint64_t count);
 
 }  // namespace obt

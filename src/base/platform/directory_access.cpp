@@ -25,18 +25,15 @@ bool is_same_device(FileSystem& file_system, const Path& first_path, const Path&
 
 std::uint64_t read_inode_stamp(FileSystem& file_system, const Path& path) {
   if (dynamic_cast<PosixFileSystem*>(&file_system) == nullptr) return 0;
-  struct statx status {};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) {
     if (errno == ENOENT || errno == ENOTDIR) return 0;
     throw_errno("stat", path);
   }
-  // A new file can get the inode number of a removed one.
-  const statx_timestamp birth_time =
-      (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : statx_timestamp();
   constexpr std::uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
-  const std::uint64_t birth_time_ns =
-      static_cast<std::uint64_t>(birth_time.tv_sec) * 1'000'000'000 + birth_time.tv_nsec;
-  return (status.stx_ino * kOddMultiplier + birth_time_ns) * kOddMultiplier;
+  const std::uint64_t change_time_ns =
+      static_cast<std::uint64_t>(status.st_ctim.tv_sec) * 1'000'000'000 + status.st_ctim.tv_nsec;
+  return (status.st_ino * kOddMultiplier + change_time_ns) * kOddMultiplier;
 }
 
 }  // namespace obt

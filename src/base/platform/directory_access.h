@@ -10,8 +10,9 @@ namespace obt {
 void check_directory_access(FileSystem& file_system, const Path& path);
 // False unless both paths exist. Only a PosixFileSystem has devices.
 bool is_same_device(FileSystem& file_system, const Path& first_path, const Path& second_path);
-// A hash of the inode number and birth time. It changes when another file replaces `path`, but not with a
-// rename or a hard link. It is 0 if `path` does not exist. Only a PosixFileSystem has inodes.
+// A hash of the inode number and the change time, which no program can set. It changes when the file is
+// written, replaced, renamed, linked or unlinked, but not when its directory is renamed. It is 0 if `path`
+// does not exist. Only a PosixFileSystem has inodes.
 std::uint64_t read_inode_stamp(FileSystem& file_system, const Path& path);
 
 }  // namespace obt

@@ -22,6 +22,10 @@ class CustodyPolicy {
   virtual Holding describe_holding_without_entry(NodeId /*recipient*/, const TransferId& id) {
     return {.id = id, .is_released = is_released(id)};
   }
+  // Ranges of the entry were missing or damaged. Calls back, possibly later, if that shows corruption.
+  virtual void confirm_corruption(const CustodyEntry& /*entry*/, const std::function<void()>& callback) {
+    callback();
+  }
   virtual bool is_decommissioned(NodeId /*node*/) const { return false; }
   // The storage for further fragments from `peer`.
   virtual std::uint64_t get_credit_bytes(NodeId peer) const = 0;

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "custody/ledger/custody_policy.h"
+
 namespace obt {
 namespace {
 
@@ -150,9 +152,12 @@ void Ledger::release_ranges(CustodyEntry& entry, const IntervalSet& ranges, Trac
 
 void Ledger::record_release(CustodyEntry& entry, const IntervalSet& ranges, TraceEventType cause) {
   if (ranges.empty()) return;
-  CustodyCounters& counters = context_.counters;
-  (cause == TraceEventType::kEvicted ? counters.evicted_bytes : counters.corrupt_bytes) +=
-      ranges.count_bytes();
+  if (cause == TraceEventType::kEvicted) {
+    context_.counters.evicted_bytes += ranges.count_bytes();
+  } else {
+    context_.policy->confirm_corruption(
+        entry, [this, size_bytes = ranges.count_bytes()] { context_.counters.corrupt_bytes += size_bytes; });
+  }
   record_trace(cause, entry, kNoNode, ranges);
   drop_observers.notify_observers(entry, ranges, cause);
   save_entry(entry);

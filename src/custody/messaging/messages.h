@@ -141,11 +141,12 @@ struct PeerStatus {
   std::vector<NodeId> unreachable_stations;  // From a gateway. A station repeats those of `gateway` to orbit.
   // From a gateway that lacks space. A station that is short of storage repeats those of `gateway` to orbit.
   std::vector<PausedPushes> paused_pushes;
+  bool is_spilling_slowly = false;  // From a gateway: its store, and no backhaul, delays its acknowledgments.
 
   OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
              replication_rate, processed_work_count, service, plan_signature_id, has_unsigned_plan,
              is_draining, lacks_pull_storage, decommissions, returned_nodes, unreachable_stations,
-             has_failed_disk, paused_pushes, uses_plan_requests)
+             has_failed_disk, paused_pushes, uses_plan_requests, is_spilling_slowly)
 };
 
 struct StatusRequest {

@@ -14,6 +14,8 @@ struct TransferOptions {
   std::string id;
   std::int32_t priority = 0;
   bool targets_predecessors = false;
+  bool targets_lost_files = false;
+  bool is_dry_run = false;
 };
 
 struct DecommissionOptions {
@@ -30,7 +32,22 @@ struct DrainOptions {
   std::string timeout;
 };
 
+ExitStatus abandon_lost_files(ClientSession& session, bool is_dry_run) {
+  const Json result =
+      session.client.post_json("/v1/archive/abandon_lost", {{"dry_run", is_dry_run ? "true" : "false"}});
+  const char* verb = is_dry_run ? "would abandon" : "abandoned";
+  std::string text;
+  for (const Json& file : result["files"])
+    text += fmt::format("{} {} {}\n", verb, file["id"].get<std::string>(), file.value("path", ""));
+  session.print_result(result, fmt::format("{}{} {} lost files\n", text, verb, result["file_count"].dump()));
+  return ExitStatus::kSuccess;
+}
+
 ExitStatus run_abandon(ClientSession& session, const TransferOptions& options) {
+  if (options.targets_lost_files ? !options.id.empty() || options.targets_predecessors
+                                 : options.id.empty() || options.is_dry_run)
+    throw UsageError("abandon takes either ID [--predecessors] or --lost [--dry-run]");
+  if (options.targets_lost_files) return abandon_lost_files(session, options.is_dry_run);
   const Json transfer = session.client.abandon_transfer(
       options.id, {{"predecessors", options.targets_predecessors ? "true" : "false"}});
   session.print_result(transfer, format_transfer_details(transfer, session.node.name));
@@ -92,7 +109,10 @@ void register_decommission(Command command) {
 
 void register_abandon(Command command) {
   TransferOptions& options = set_client_action(command, run_abandon);
-  command.add_option("id", &options.id, "The transfer").set_required();
+  command.add_option("id", &options.id, "The transfer");
+  command.add_flag("--lost", &options.targets_lost_files,
+                   "On an archive node: abandon every published file that the store has lost");
+  command.add_flag("--dry-run", &options.is_dry_run, "With --lost: only list them");
   command.add_flag("--predecessors", &options.targets_predecessors,
                    "Keep the transfer, and abandon whatever is not final before it in its stream");
   command.set_footer(

@@ -4,7 +4,7 @@
 
 namespace obt {
 
-void GatewayRole::register_handlers(const RoleServices& services) {
+void GatewayRole::register_handlers() {
   const auto bind = [this](auto handler) { return std::bind_front(handler, this); };
   MessageRouter& router = agent_.router;
   router.add_handler<NodeReport>(bind(&GatewayRole::handle_node_report));
@@ -27,10 +27,6 @@ void GatewayRole::register_handlers(const RoleServices& services) {
   agent_.peers.ownership_observers.add_observer(bind(&GatewayRole::handle_ownership_change));
   agent_.peers.pause_observers.add_observer([this] { owner_scan_.start(); });
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
-  archive_monitor_.epoch_observers.add_observer(bind(&GatewayRole::handle_new_epoch));
-  archive_monitor_.obstacle_observers.add_observer(bind(&GatewayRole::handle_store_obstacle));
-  services.receipts.recovery_observers.add_observer(
-      std::bind_front(&PublicationDriver::handle_recovery, &publication_));
   pulls_.log_end_observers.add_observer(bind(&GatewayRole::handle_pull_log_end));
   statuses_.update_observers.add_observer(bind(&GatewayRole::handle_status_update));
 }
@@ -64,6 +60,7 @@ void GatewayRole::handle_contact_change(NodeId peer, ContactState state) {
 
 void GatewayRole::handle_ownership_change() {
   publication_.handle_ownership_change();
+  reconciler_.handle_ownership_change();
   bases_.handle_ownership_change();
   spill_cleaner_.schedule_cleanup();
   logs_.handle_ownership_change();
@@ -80,11 +77,15 @@ void GatewayRole::handle_decommission_change() {
 }
 
 void GatewayRole::handle_new_epoch() {
+  publication_.get_recovery().start_recovery();
   reconciler_.handle_new_epoch();
-  publication_.read_logs();
   pulls_.read_logs();
   shard_indexer_.repeat_indexing();
   spill_cleaner_.schedule_cleanup();
+}
+
+void GatewayRole::handle_announced_epoch(NodeId gateway, std::uint64_t epoch, bool has_recovered) {
+  if (has_recovered) publication_.handle_recovery(gateway, epoch);
 }
 
 // Another gateway may have decided a transfer, and have stopped before it told anyone.

@@ -60,6 +60,16 @@ void GatewayRole::handle_space_blockage(const TransferId& id, const std::optiona
   }
 }
 
+// Another gateway removes the spilled ranges of a push that it has decided, if this one is silent.
+void GatewayRole::confirm_corruption(const CustodyEntry& entry, const std::function<void()>& callback) {
+  if (!is_payload_spilled(agent_.context.store, entry.id)) return callback();
+  publication_.refresh_catalog(agent_.context.get_name(entry.orbital_node), [this, id = entry.id, callback] {
+    catalog_.load_statuses({id}, [this, id, callback] {
+      if (!publication_.has_outcome(id)) callback();
+    });
+  });
+}
+
 void GatewayRole::handle_discarded_ranges(const CustodyEntry& entry) {
   for (const auto& [peer, progress] : entry.peers) agent_.signals.schedule_signal(peer, entry.id);
 }

@@ -31,7 +31,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
              agent_.ledger, publication_.get_publisher(),
              {[this] { agent_.signals.broadcast_status(); },
               std::bind_front(&GatewayRole::handle_space_blockage, this)}),
-      reconciler_(agent_.context, agent_.router, archive_monitor_, publication_.get_recovery(),
+      reconciler_(agent_.context, agent_.peers, agent_.router, archive_monitor_, publication_.get_recovery(),
                   publication_.get_indexer(), catalog_, archive.get_object_store(),
                   publication_.get_publisher(),
                   [this](NodeId node) { return survey_.find_wait_reason(node).has_value(); }),
@@ -46,6 +46,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
              std::bind_front(&GatewayRole::is_catalog_current, this),
              std::bind_front(&GatewayRole::may_collect_bases, this)),
       spill_cleaner_(agent_.context, agent_.peers, catalog_, archive.get_object_store(),
+                     publication_.get_release_gate(),
                      std::bind_front(&GatewayRole::is_catalog_current, this)),
       pulls_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
              sources_, shards_, command_log_,
@@ -62,7 +63,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, storage_monitor_, agent_.auditor,
               catalog_, statuses_, std::bind_front(&CommandExecutor::apply_commands, &executor_)) {
   record_deferred_deletions(agent_.context.store, *archive.get_object_store());
-  register_handlers(services);
+  register_handlers();
   connect_pushes();
 }
 
@@ -112,6 +113,7 @@ void GatewayRole::complete_status(NodeId peer, PeerStatus& status) const {
   status.paused_pushes = space_.get_paused_pushes();
   std::ranges::copy(spill_gate_.get_paused_pushes(), std::back_inserter(status.paused_pushes));
   if (!agent_.context.is_station(peer)) return;
+  status.is_spilling_slowly = is_spilling_slowly(agent_.context.store);
   status.service = command_log_.get_service(agent_.context.get_name(peer), peer);
   std::ranges::copy(eta_corrector_.get_unreachable_stations(),
                     std::back_inserter(status.unreachable_stations));

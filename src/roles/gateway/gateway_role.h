@@ -94,17 +94,18 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
   void offer_to_owner(const CustodyEntry& entry);
 
   // In gateway_handlers.cpp.
-  void register_handlers(const RoleServices& services);
+  void register_handlers();
   void handle_node_report(const MessageOrigin& origin, const NodeReport& report);
   void handle_demand(const MessageOrigin& origin, const Demand& demand);
   void handle_contact_change(NodeId peer, ContactState state);
   void handle_ownership_change();
-  void handle_new_epoch();
+  void handle_new_epoch() override;
+  void handle_announced_epoch(NodeId gateway, std::uint64_t epoch, bool has_recovered) override;
   void handle_custody_query(NodeId peer, const CustodyQuery& query);
   void handle_custody_signal(NodeId peer, const CustodySignal& signal);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
   void handle_decommission_change();
-  void handle_store_obstacle();
+  void handle_store_obstacle() override;
   void handle_predecessor_abandonment(CustodyEntry& entry);
   void handle_pull_log_end(NodeId orbital_node);
   void handle_status_update(const TransferStatus& status);
@@ -130,6 +131,7 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
     commands_.set_wait_reason(entry, reason);
   }
   void handle_missing_base(CustodyEntry& entry) override { bases_.handle_missing_base(entry); }
+  void confirm_corruption(const CustodyEntry& entry, const std::function<void()>& callback) override;
   void handle_discarded_ranges(const CustodyEntry& entry) override;
   void handle_final_status(const TransferStatus& status);
   void handle_push_outcome(const PublicationOutcome& outcome) override;

@@ -63,7 +63,7 @@ void report_stranded_transfers(const NodeContext& context, Ledger& ledger) {
   }
 }
 
-class NodeEngine final : public Engine {
+class NodeEngine final : public Engine, private ArchiveListener {
  public:
   explicit NodeEngine(const EngineEnvironment& environment)
       : store_(open_store(environment, problems_)),
@@ -242,7 +242,12 @@ class NodeEngine final : public Engine {
 
  private:
   std::unique_ptr<NodeRole> create_role(const EngineEnvironment& environment) {
-    if (!agent_.context.is_orbital(environment.self)) {
+    agent_.router.add_handler<ReceiptUpdate>(std::bind_front(&NodeEngine::handle_receipt_update, this));
+    agent_.peers.contact_observers.add_observer(std::bind_front(&NodeEngine::handle_contact_change, this));
+    if (agent_.context.is_orbital(environment.self)) {
+      agent_.peers.status_observers.add_observer(
+          [this](NodeId, const PeerStatus&) { receipts_.handle_station_status(); });
+    } else {
       handover_.emplace(agent_.context, *agent_.link, agent_.peers, agent_.router, agent_.ledger,
                         agent_.flows);
       disk_probe_.emplace(agent_.context, agent_.peers, agent_.ledger, agent_.signals);
@@ -251,22 +256,12 @@ class NodeEngine final : public Engine {
       archive_monitor_ = std::make_unique<ArchiveMonitor>(
           agent_.context, *environment.archive->get_object_store(), migrate_archive);
       receipt_issuer_.emplace(agent_.context, agent_.peers, agent_.router, *archive_monitor_);
-      const auto restore_spill = [this] {
-        if (archive_monitor_->is_store_identified())
-          restore_spilled_payloads(*store_, std::bind_front(&NodeEngine::handle_restored_spill, this));
-      };
-      archive_monitor_->obstacle_observers.add_observer(restore_spill);
+      archive_monitor_->set_listener(*this);
       restore_spill();
       write_watchdog_.emplace(agent_.context, agent_.ledger);
-      const auto update_publishing = [this] {
-        agent_.peers.set_publishing(!archive_monitor_->get_obstacle() &&
-                                    write_watchdog_->is_disk_writable() && !handover_->is_active() &&
-                                    !agent_.peers.has_failed_disk(agent_.context.self));
-      };
-      archive_monitor_->obstacle_observers.add_observer(update_publishing);
-      handover_->change_observers.add_observer(update_publishing);
-      write_watchdog_->writability_observers.add_observer(update_publishing);
-      agent_.peers.disk_failure_observers.add_observer([=](NodeId) { update_publishing(); });
+      handover_->change_observers.add_observer([this] { update_publishing(); });
+      write_watchdog_->writability_observers.add_observer([this] { update_publishing(); });
+      agent_.peers.disk_failure_observers.add_observer([this](NodeId) { update_publishing(); });
       update_publishing();
     }
     const RoleServices services{agent_,
@@ -284,6 +279,43 @@ class NodeEngine final : public Engine {
     return std::make_unique<GatewayRole>(services, *environment.archive);
   }
 
+  void handle_contact_change(NodeId peer, ContactState state) {
+    receipts_.handle_contact_change(peer, state);
+    if (receipt_issuer_) receipt_issuer_->handle_contact_change(peer, state);
+  }
+
+  void handle_receipt_update(const MessageOrigin& origin, const ReceiptUpdate& update) {
+    if (!agent_.context.is_gateway(origin.node)) return;
+    receipts_.handle_update(origin, update);
+    if (const auto epoch = update.find_epoch())
+      role_->handle_announced_epoch(origin.node, *epoch, !update.is_recovering);
+  }
+
+  void handle_store_obstacle() override {
+    restore_spill();
+    update_publishing();
+    role_->handle_store_obstacle();
+    read_stored_plan();
+  }
+  void handle_new_epoch() override { role_->handle_new_epoch(); }
+  void handle_probe_end() override { receipt_issuer_->send_updates(); }
+
+  void restore_spill() {
+    if (archive_monitor_->is_store_identified())
+      restore_spilled_payloads(*store_, std::bind_front(&NodeEngine::handle_restored_spill, this));
+  }
+
+  void update_publishing() {
+    agent_.peers.set_publishing(!archive_monitor_->get_obstacle() && write_watchdog_->is_disk_writable() &&
+                                !handover_->is_active() &&
+                                !agent_.peers.has_failed_disk(agent_.context.self));
+  }
+
+  // The store may be the only place that has the plan.
+  void read_stored_plan() {
+    if (!archive_monitor_->get_obstacle()) plan_issuer_->synchronize_with_store();
+  }
+
   void handle_plan_change() {
     const NodeContext& context = agent_.context;
     agent_.link->set_plan(plans_.get_local_plan());
@@ -297,11 +329,6 @@ class NodeEngine final : public Engine {
     if (!context.is_gateway(context.self)) return;
     plan_issuer_.emplace(context, agent_.peers, plans_, plan_distributor_,
                          environment.archive->get_object_store());
-    // The store may be the only place that has the plan.
-    const auto read_stored_plan = [this] {
-      if (!archive_monitor_->get_obstacle()) plan_issuer_->synchronize_with_store();
-    };
-    archive_monitor_->obstacle_observers.add_observer(read_stored_plan);
     read_stored_plan();
     get_role<GatewayRole>("plan load", "an archive node")
         .get_sources()

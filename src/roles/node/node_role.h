@@ -32,8 +32,10 @@ struct RoleServices {
   }
 };
 
-class NodeRole : public CustodyPolicy {
+class NodeRole : public CustodyPolicy, public ArchiveListener {
  public:
+  // A gateway uses its store in that epoch. has_recovered: it has logged the outcomes that only it had.
+  virtual void handle_announced_epoch(NodeId /*gateway*/, std::uint64_t /*epoch*/, bool /*has_recovered*/) {}
   virtual std::vector<NodeSummary> list_summaries() const = 0;  // This node first.
   virtual StationOutages list_station_outages() const { return {}; }
   virtual bool is_catching_up() const { return false; }

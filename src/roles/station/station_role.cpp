@@ -24,8 +24,6 @@ StationRole::StationRole(const RoleServices& services)
       storage_monitor_(services.storage_monitor),
       reporter_(agent_.context, agent_.peers, agent_.router, services.passes,
                 [this] { return StationRole::list_summaries().front(); }) {
-  services.receipts.epoch_observers.add_observer(
-      std::bind_front(&ReleasedPushes::remove_other_epochs, &released_pushes_));
   agent_.router.add_handler<FileNotice>([this](const MessageOrigin& origin, const FileNotice& notice) {
     if (!agent_.context.is_gateway(origin.node)) return;
     for (const TransferId& id : notice.missing_ids) released_pushes_.remove_push(id);

@@ -27,6 +27,9 @@ class StationRole final : public NodeRole {
   PassLoad get_pass_load(NodeId orbital_node) const override;
 
  private:
+  void handle_announced_epoch(NodeId, std::uint64_t epoch, bool) override {
+    released_pushes_.remove_other_epochs(epoch);
+  }
   bool admit_manifest(const Manifest& manifest) override;
   bool admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) override;
   bool is_released(const TransferId& id) const override { return released_pushes_.contains_push(id); }

@@ -7,6 +7,9 @@
 #include "archive/publication/backend_test.h"
 #include "archive/publication/intercepted_file_system.h"
 #include "base/core/file_operations.h"
+#include "base/core/temporary_directory.h"
+#include "base/platform/foreign_write_watch.h"
+#include "base/platform/posix_file_system.h"
 #include "base/simulation/simulated_file_system.h"
 #include "format/content/tar_unpacker.h"
 #include "format/manifest/hash_chain.h"
@@ -158,6 +161,50 @@ TEST_F(LargeFileTest, ResumedPartsAreReadBackAgain) {
   ASSERT_TRUE(writer->resume_staging("x", state));
   write_parts({kPartCount - 1, kPartCount});
   expect_modification();
+}
+
+class PosixDirectoryStoreTest : public testing::Test {
+ protected:
+  TemporaryDirectory directory;
+  PosixFileSystem file_system;
+  SeededRandom random{1};
+  std::unique_ptr<ObjectStore> store =
+      create_directory_store({directory.get_path(), "gateway"}, file_system, random);
+};
+
+// Otherwise each release would hash the file.
+TEST_F(PosixDirectoryStoreTest, ExposureKeepsTheFingerprintOfTheStagedObject) {
+  const Bytes bytes = create_foreign_archive(
+      {{"nested/config", "{}"}, {"weights", std::string(kMinimumDirectFileBytes, 'w')}});
+  for (const ObjectDescriptor& descriptor : {ObjectDescriptor{kKey, compute_sha256(bytes)},
+                                             {kNextKey, compute_sha256(bytes), /*is_directory=*/true}}) {
+    const auto writer = store->begin_object(store->create_staging_name(), descriptor);
+    writer->write_part(0, 0, bytes);
+    store->run_jobs(writer->begin_unpacking());
+    const StagedObject object = writer->finish_object();
+    ASSERT_TRUE(store->expose_object(object, StagingOrigin::kThisProcess));
+    store->discard_staging(object.staging_name);
+    EXPECT_EQ(store->read_fingerprint(descriptor).value, compute_fingerprint_value(object.receipt));
+  }
+}
+
+// The restored modification time has the effect of an overlap with one of the store's own writes.
+TEST_F(PosixDirectoryStoreTest, DetectsAForeignWriteThatNoTimestampShows) {
+  if (!ForeignWriteWatch::open_watch(file_system, directory.get_path()))
+    GTEST_SKIP() << "fanotify is unavailable";
+  const Bytes part(kMinimumPartBytes, 1);
+  const auto writer = store->begin_object("x", {kKey});
+  for (const std::uint64_t index : {0, 4}) writer->write_part(index, index * part.size(), part);
+  const Path path = directory.get_path() / "staging/x/object/model";
+  const auto modification_time = last_write_time(path);
+  const std::string command =
+      fmt::format("dd if=/dev/zero of='{}' bs=1 count=1 seek={} conv=notrunc status=none", path.string(),
+                  4 * part.size());
+  ASSERT_EQ(std::system(command.c_str()), 0);
+  last_write_time(path, modification_time);
+  writer->write_part(5, 5 * part.size(), part);
+  EXPECT_THAT([&] { store->run_jobs(writer->begin_unpacking()); },
+              throws_error(ErrorCode::kUnavailable, "was modified"));
 }
 
 TEST_F(DirectoryStoreTest, GroupTellsATakenFileFromADiscardedOneAndSurvivesAPowerLoss) {

@@ -46,6 +46,11 @@ std::vector<BlockingJob> CheckedFile::take_read_back_jobs() {
   return unchecked.create_read_back_jobs(file_system_, path_);
 }
 
+void CheckedFile::repeat_read_backs() {
+  const std::scoped_lock lock(mutex_);
+  checked_offsets_.clear();
+}
+
 WriteChecksums CheckedFile::get_checksums() const {
   const std::scoped_lock lock(mutex_);
   return checksums_;

@@ -20,7 +20,8 @@ class CheckedFile {
   void write_at(std::uint64_t offset, ByteView bytes, Range preallocated_range, bool reads_back);
   // The jobs read back the writes that no call or earlier job covers, and throw kUnavailable if one differs.
   std::vector<BlockingJob> take_read_back_jobs();
-  WriteChecksums get_checksums() const;                              // Of the writes that have returned.
+  void repeat_read_backs();              // The next take_read_back_jobs() then covers every write.
+  WriteChecksums get_checksums() const;  // Of the writes that have returned.
   WriteChecksums save_checksums(std::vector<Path>& unsynced_paths);  // Appends the path if they need a sync.
   IntervalSet find_written_ranges(Range range) const;
 

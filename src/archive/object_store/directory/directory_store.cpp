@@ -15,6 +15,7 @@
 
 #include "archive/object_store/directory/hard_links.h"
 #include "archive/object_store/directory/staged_file.h"
+#include "archive/object_store/directory/symbolic_links.h"
 #include "archive/object_store/directory/tar_layout.h"
 #include "base/core/block_io.h"
 #include "base/core/file_operations.h"
@@ -41,8 +42,8 @@ bool is_concurrent_change(const Error& error) {
   return error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kInvalidArgument;
 }
 
-// It changes when the file is written or replaced. The change time is unusable here: it also changes when the
-// data directory drops its hard link to a published file.
+// It changes when the file is written or replaced. It also does when a data directory drops its hard link to
+// a published file, which is then hashed once more.
 std::uint64_t read_version_stamp(FileSystem& file_system, const Path& path,
                                  std::uint64_t modification_stamp) {
   return modification_stamp ^ read_inode_stamp(file_system, path);
@@ -213,6 +214,7 @@ class DirectoryStore final : public ObjectStore {
         path = path.parent_path();
       return layouts_.remove_layouts(key);
     }
+    if (options_.replaces_symbolic_links) links_.prepare_removal(key);
     try {
       while (path != get_object_directory(key) &&
              file_system_.list_directory(path.parent_path()) == std::vector{path.filename().string()})
@@ -570,6 +572,8 @@ class DirectoryStore final : public ObjectStore {
   DirectoryStoreOptions options_;
   FileSystem& file_system_;
   TarLayoutStore layouts_{file_system_, options_.root};
+  SymbolicLinkReplacer links_{file_system_, options_.root,
+                              [this] { return get_staging_path(create_staging_name()); }};
   std::mutex mutex_;
   std::set<Path> unwritable_directories_;
   std::set<Path> durable_directories_;
@@ -712,6 +716,7 @@ class DirectoryStore::Writer final : public ObjectWriter {
   // Returns the fingerprint from before the read-back.
   Bytes finish_directory() {
     const TarPacker packer(file_system_, staged_path_);
+    Bytes fingerprint = compute_tree_fingerprint(file_system_, staged_path_, packer.get_entries());
     file_.check_tree(staged_path_, packer.get_entries());
     const auto tar_file = file_system_.open_file(file_path_, OpenMode::kRead, CacheMode::kBuffered);
     if (!packer.has_equal_framing(*tar_file)) {
@@ -720,7 +725,7 @@ class DirectoryStore::Writer final : public ObjectWriter {
       store_.layouts_.save_layout(object_, file_.get_members(), *tar_file, temporary_directory / "layout");
       if (store_.options_.collects_tar_layouts) store_.layouts_.collect_layouts();
     }
-    return compute_tree_fingerprint(file_system_, staged_path_, packer.get_entries());
+    return fingerprint;
   }
 
   DirectoryStore& store_;

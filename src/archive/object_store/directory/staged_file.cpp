@@ -30,6 +30,15 @@ void StagedFile::add_member(Range range, WriteChecksums checksums) {
                            std::make_unique<CheckedFile>(file_system_, path, std::move(checksums))};
 }
 
+// CheckedFile compares timestamps, which cannot show a foreign write that overlaps with one of its own.
+void StagedFile::watch_files() {
+  if (!foreign_write_count_) foreign_write_count_ = ForeignWriteWatch::count_foreign_writes();
+  for (const Path& path : {path_, get_member_directory(path_)}) {
+    if (!watches_.contains(path) && (path == path_ || !members_.empty()) && file_system_.get_status(path))
+      watches_[path] = ForeignWriteWatch::open_watch(file_system_, path);
+  }
+}
+
 // Reads the next headers that are in `bytes`, or that are written already.
 void StagedFile::read_headers(Range range, ByteView bytes) {
   while (true) {
@@ -73,6 +82,12 @@ std::vector<StagedFile::Extent> StagedFile::assign_extents(Range range, ByteView
   }
   for (const Range other_range : other_ranges)
     extents.push_back(create_extent(other_range, *file_, {0, is_tar_ ? 0 : final_size_bytes_}));
+  if (range.end > kDeferredReadBackBytes) {
+    // Parts are written in any order, so this write may be the one that creates the file.
+    if (!other_ranges.empty() && !watches_.contains(path_))
+      file_system_.open_file(path_, OpenMode::kCreateIfMissing, CacheMode::kBuffered);
+    watch_files();
+  }
   return extents;
 }
 
@@ -102,6 +117,7 @@ std::vector<BlockingJob> StagedFile::restore_state(ByteView bytes) {
   file_ = std::make_unique<CheckedFile>(file_system_, path_, std::move(state.checksums));
   for (auto& [offset, member] : state.members)
     add_member({offset, offset + member.size_bytes}, std::move(member.checksums));
+  watch_files();
   std::vector<BlockingJob> jobs = file_->take_read_back_jobs();
   for (const auto& [offset, member] : members_)
     std::ranges::move(member.file->take_read_back_jobs(), std::back_inserter(jobs));
@@ -155,6 +171,10 @@ void StagedFile::check_size() const {
 
 std::vector<BlockingJob> StagedFile::create_read_back_jobs() {
   check_size();
+  if (foreign_write_count_ && *foreign_write_count_ != ForeignWriteWatch::count_foreign_writes()) {
+    file_->repeat_read_backs();
+    for (const auto& [offset, member] : members_) member.file->repeat_read_backs();
+  }
   std::vector<BlockingJob> jobs = file_->take_read_back_jobs();
   for (const auto& [offset, member] : members_) {
     const Path& path = member.file->get_path();

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "archive/object_store/directory/checked_file.h"
+#include "base/platform/foreign_write_watch.h"
 #include "format/content/containers/tar_header.h"
 #include "format/content/tar_unpacker.h"
 
@@ -67,7 +68,8 @@ class StagedFile {
   };
 
   void add_member(Range range, WriteChecksums checksums = {});
-  void fill_holes();  // Copies the members into the archive's file.
+  void watch_files();  // Call it with mutex_ held, before a read-back that later writes may follow.
+  void fill_holes();   // Copies the members into the archive's file.
   void read_headers(Range range, ByteView bytes);
   Extent create_extent(Range range, CheckedFile& file, Range file_range);
   std::vector<Extent> assign_extents(Range range, ByteView bytes);
@@ -77,7 +79,9 @@ class StagedFile {
   const bool is_tar_;
   std::mutex mutex_;
   std::unique_ptr<CheckedFile> file_ = std::make_unique<CheckedFile>(file_system_, path_);
-  std::map<std::uint64_t, Member> members_;  // By offset.
+  std::map<std::uint64_t, Member> members_;                     // By offset.
+  std::map<Path, std::unique_ptr<ForeignWriteWatch>> watches_;  // Of path_ and of its member directory.
+  std::optional<std::uint64_t> foreign_write_count_;            // Before the first watch.
   TarHeaderWalker walker_;
   std::uint64_t final_size_bytes_ = 0;  // 0 if it is unknown.
   IntervalSet preallocated_ranges_;

@@ -93,9 +93,13 @@ IntervalSet DemandTable::get_demanded_ranges(const CustodyEntry& entry, NodeId p
   const IndexedDemand& indexed = demands_.at({entry.orbital_node, peer});
   // During a stall, the node may have got these ranges from another station. It repeats a current demand.
   if (indexed.receive_time < get_stall_end_time() + kSocketDrainTime) return {};
+  // A node of release 0.4.0 takes no replacement for a payload that it has received in full.
+  const Content* content = entry.find_content();
+  if (peer == entry.orbital_node && indexed.demand.payload_version < kLatestPayloadVersion &&
+      (content == nullptr || get_required_payload_version(*content) > indexed.demand.payload_version))
+    return {};
   const std::vector<DigestPrefix>& held_digests = indexed.demand.held_digests;
   if (item->is_reply_demanded && !held_digests.empty()) {
-    const Content* content = entry.find_content();
     if (content == nullptr || std::ranges::count(held_digests, get_digest_prefix(content->sha256)) > 0)
       return {};
   }

@@ -32,9 +32,10 @@ struct Demand {
   std::vector<DemandItem> items;
   // The ranges of an item that still awaits its reply are void if its content turns out to be among these.
   std::vector<DigestPrefix> held_digests;
+  PayloadVersion payload_version = 0;  // From orbit: the recipient sends no payload that needs a higher one.
 
   bool operator==(const Demand&) const = default;
-  OBT_FIELDS(orbital_node, items, held_digests)
+  OBT_FIELDS(orbital_node, items, held_digests, payload_version)
 };
 
 // What an orbital node will probably demand, in order.
@@ -110,6 +111,14 @@ struct InboxCheck {
 
   OBT_FIELDS(ids, unknown_ids, sequences, last_requests)
 };
+
+// A node may select any of the content's payloads.
+inline PayloadVersion get_required_payload_version(const Content& content) {
+  PayloadVersion version = content.payload_version;
+  for (const PayloadVariant& variant : content.alternatives)
+    version = std::max(version, variant.coding.value_or(PayloadCoding()).payload_version);
+  return version;
+}
 
 inline DigestPrefix get_digest_prefix(const Sha256Digest& digest) {
   return {digest[0], digest[1], digest[2], digest[3]};

@@ -148,6 +148,7 @@ void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
     waived_boot_id = waived_boot_id.value_or(boot_id);
   std::erase_if(node.waived_boot_ids, [&](const auto& item) { return item.second != boot_id; });
   node.awaits_report = false;
+  replacer_.handle_report(orbital_node);
   // The search is repeated after the history wait, because a silent node may have held outcomes.
   if (follower.is_at_end())
     node.loss_detector.check_inbox({boot_id, !history_gate_(orbital_node, boot_id)},
@@ -498,6 +499,7 @@ PullOffer PullSource::describe_offer(const CustodyEntry& entry) const {
       nodes_.at(entry.orbital_node).issuer.get_book().find_last_request(offer.request.stream) == entry.id;
   offer.abandoned_prefix = find_abandoned_prefix(entry.id);
   offer.replacement = shards_.find_replacement(entry.id);
+  replacer_.complete_offer(entry, offer);
   if (entry.requested_priority) {
     offer.request.priority = *entry.requested_priority;
     offer.priority_version = entry.priority_version;

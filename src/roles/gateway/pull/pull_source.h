@@ -7,6 +7,7 @@
 #include "roles/gateway/pull/booking_estimator.h"
 #include "roles/gateway/pull/inbox_loss_detector.h"
 #include "roles/gateway/pull/offer_sender.h"
+#include "roles/gateway/pull/payload_replacer.h"
 #include "roles/gateway/pull/ticket_issuer.h"
 
 namespace obt {
@@ -118,6 +119,10 @@ class PullSource final : private TicketListener {
                       ledger_,
                       std::bind_front(&PullSource::describe_offer, this),
                       std::bind_front(&PullSource::may_serve_pulls, this)};
+  PayloadReplacer replacer_{context_, ledger_, sources_, shards_, [this](CustodyEntry& entry) {
+                              statuses_.schedule_update(entry.id);
+                              offers_.send_update(entry);
+                            }};
   BookingEstimator bookings_{context_, ledger_, statuses_, sources_};
   PullIndex<Sha256Digest> payloads_{ledger_, find_payload_digest};
   PullLogLocator locator_{shards_.get_object_store(), context_.cluster};

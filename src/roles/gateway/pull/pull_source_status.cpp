@@ -38,6 +38,9 @@ void PullSource::describe_pull(const CustodyEntry& entry, TransferStatus& status
   } else if (const std::optional<Reason> failure = shards_.find_failure(entry)) {
     status.state = TransferState::kFailed;
     status.reason = *failure;
+  } else if (const std::optional<Reason> decoding_failure = replacer_.find_failure(entry)) {
+    status.state = TransferState::kFailed;
+    status.reason = *decoding_failure;
   } else if (history_wait) {
     status.state = TransferState::kQueued;
     status.reason = *history_wait;

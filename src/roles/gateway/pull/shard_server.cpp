@@ -147,6 +147,15 @@ std::optional<Content> ShardServer::find_content(const Manifest& request) const 
   }
 }
 
+std::optional<Content> ShardServer::find_current_payload(const Manifest& request) const {
+  Manifest resolved_request = request;
+  resolved_request.name = request.get_resolved_name();
+  std::optional<Content> content = find_content(resolved_request);
+  if (!content || content->sha256 != request.content->sha256) return std::nullopt;
+  content->segment_bytes = kPullSegmentBytes;
+  return content;
+}
+
 void ShardServer::issue_reply(CustodyEntry& entry, const Ticket& ticket, const IssuedTicket& record) {
   if (ticket.number < get_ticket_number(entry.id)) return;  // The log is being read again.
   // The log overrides what a restored store has lost, or what release 0.3.0 never logged.
@@ -364,15 +373,16 @@ void ShardServer::retry_read(const CustodyEntry& entry) {
 void ShardServer::look_up_replacement(const CustodyEntry& entry) {
   busy_ids_.insert(entry.id);
   const auto shard = std::make_shared<std::optional<Content>>();
+  Manifest request = *entry.manifest;
+  request.content = *entry.find_content();
   context_.loop.submit_work(
-      WorkLane::kRequest, [this, shard, request = *entry.manifest] { *shard = find_content(request); },
+      WorkLane::kRequest, [this, shard, request] { *shard = find_current_payload(request); },
       [this, shard, id = entry.id](const std::optional<Error>&) {  // The read reports a failing store.
         busy_ids_.erase(id);
         if (!*shard || !read_failures_.contains(id)) return;
         CustodyEntry& failed_entry = *ledger_.find_entry(id);
         const Content& content = *failed_entry.find_content();
         if ((*shard)->sha256 != content.sha256 || (*shard)->payload_sha256 == content.payload_sha256) return;
-        (*shard)->segment_bytes = kPullSegmentBytes;
         if (std::exchange(read_failures_.edit(failed_entry).replacement, *shard) != *shard)
           availability_observers.notify_observers(failed_entry);
       });

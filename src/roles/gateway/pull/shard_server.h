@@ -40,6 +40,9 @@ class ShardServer {
   void reply_without_ticket(const CustodyEntry& entry);
   void read_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback);
 
+  // The payload that a new pull would get, if the object still has the file of request.content. Blocks, and
+  // is thread-safe.
+  std::optional<Content> find_current_payload(const Manifest& request) const;
   std::optional<Reason> find_read_failure(const TransferId& id) const;
   // Another payload of an unreadable shard's content, which was put again.
   std::optional<Content> find_replacement(const TransferId& id) const {

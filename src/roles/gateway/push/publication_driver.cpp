@@ -30,12 +30,11 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
                  statuses_.adopt_final_status(id);
                  request_release(id);
                }),
-      recovery_(context, monitor, catalog, archive.get_object_store(), *publisher_),
+      // handle_outcome() does not report a missing file of a former name, whose copy may be here already.
+      recovery_(context, monitor, catalog, archive.get_object_store(), *publisher_,
+                [this] { entry_scan_.start(); }),
       release_gate_(context, ledger, catalog, statuses, monitor, archive.get_object_store(),
-                    std::bind_front(&PublicationDriver::handle_file_state, this)) {
-  // handle_outcome() does not report a missing file of a former name, whose copy may be here already.
-  recovery_.completion_observers.add_observer([this] { entry_scan_.start(); });
-}
+                    std::bind_front(&PublicationDriver::handle_file_state, this)) {}
 
 bool PublicationDriver::has_outcome(const TransferId& id) const {
   const std::optional<TransferStatus> status =
@@ -48,10 +47,6 @@ void PublicationDriver::refresh_logs() {
     if (publisher_->find_node(node) != nullptr) read_log(node);
   }
   status_scan_.start();
-}
-
-void PublicationDriver::read_logs() {
-  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) read_log(node);
 }
 
 void PublicationDriver::read_log(NodeId orbital_node) {

@@ -35,14 +35,13 @@ class PublicationDriver final : private PublisherClient {
 
   Publisher& get_publisher() const { return *publisher_; }
   CatalogIndexer& get_indexer() { return indexer_; }
-  const LogRecovery& get_recovery() const { return recovery_; }
+  LogRecovery& get_recovery() { return recovery_; }
   bool is_catching_up() const { return !lists_all_files() || !publisher_->has_read_logs(); }
   bool lists_all_files() const { return indexer_.is_complete() && recovery_.is_finished(); }
   ReleaseGate& get_release_gate() { return release_gate_; }
   // Whether the gateway takes no data of the transfer: it is final, and its file is not logged as missing.
   bool has_outcome(const TransferId& id) const override;
   void refresh_catalog(const std::string& node_name, std::function<void()> callback);  // See Engine.
-  void read_logs();                                                                    // Loads all of them.
   void read_log(NodeId orbital_node);                                                  // Loads it.
   void schedule_read(NodeId orbital_node);  // The same, after a delay in which further requests are merged.
   // These two load the log only if the catalog alone cannot take its outcomes.
@@ -65,7 +64,7 @@ class PublicationDriver final : private PublisherClient {
   void handle_store_error(NodeId orbital_node, const std::optional<TransferId>& id,
                           const std::optional<Error>& error) override;
   bool is_initial_node(NodeId orbital_node) const override {
-    return monitor_.get_epoch() > 0 || peers_.get_preferred_gateway(orbital_node) == context_.self ||
+    return peers_.get_preferred_gateway(orbital_node) == context_.self ||
            ledger_.count_entries(orbital_node) > 0;
   }
   void handle_batches(NodeId orbital_node, const std::string& node_name, const LogPosition& start,

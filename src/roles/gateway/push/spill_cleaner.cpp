@@ -76,13 +76,14 @@ void SpillCleaner::report_orphaned_chunks(ChunkSizes chunk_sizes) {
 }
 
 SpillCleaner::SpillCleaner(const NodeContext& context, PeerTable& peers, Catalog& catalog,
-                           const std::shared_ptr<ObjectStore>& store,
+                           const std::shared_ptr<ObjectStore>& store, ReleaseGate& release_gate,
                            std::function<bool()> is_catalog_current)
     : context_(context),
       peers_(peers),
       catalog_(catalog),
       store_(*store),
       files_(catalog, store),
+      release_gate_(release_gate),
       is_catalog_current_(std::move(is_catalog_current)),
       job_(context.loop, context.problems,
            {.subject = "spill cleanup", .action = "remove the chunks of final transfers below spill/"},
@@ -115,6 +116,8 @@ JobAttempt SpillCleaner::prepare_cleanup() {
             for (const auto& [gateway_name, sizes] : *chunk_sizes) {
               for (const auto& [id, size_bytes] : sizes) pending_ids_.insert(id);
             }
+            // The gate names the remedy for a decided push whose file is absent or damaged.
+            for (const TransferId& id : pending_ids_) release_gate_.request_read(id);
             // The return of a missing file makes its chunks obsolete, but is no outcome.
             job_.schedule_attempt(pending_ids_.empty() ? kCleanupInterval : kRelistingDelay);
           }};

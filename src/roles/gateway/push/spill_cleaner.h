@@ -5,13 +5,15 @@
 #include "archive/files/published_files.h"
 #include "base/core/retried_job.h"
 #include "custody/messaging/peer_table.h"
+#include "roles/gateway/push/release_gate.h"
 
 namespace obt {
 
 class SpillCleaner {
  public:
   SpillCleaner(const NodeContext& context, PeerTable& peers, Catalog& catalog,
-               const std::shared_ptr<ObjectStore>& store, std::function<bool()> is_catalog_current);
+               const std::shared_ptr<ObjectStore>& store, ReleaseGate& release_gate,
+               std::function<bool()> is_catalog_current);
 
   void handle_outcome(const TransferId& id);
   void schedule_cleanup();
@@ -31,6 +33,7 @@ class SpillCleaner {
   const Catalog& catalog_;
   ObjectStore& store_;
   const PublishedFiles files_;
+  ReleaseGate& release_gate_;
   const std::function<bool()> is_catalog_current_;
   std::set<TransferId> pending_ids_;  // They had chunks at the last listing.
   std::set<std::string> problem_subjects_;

@@ -193,7 +193,7 @@ Demand PullPlanner::compute_demand(NodeId station, const std::vector<CustodyEntr
   }
   std::map<TransferId, IntervalSet> previous_grants = std::exchange(grants_[station].ranges, {});
   grants_[station].is_without_gateway = lacks_gateway(station);
-  Demand demand{.orbital_node = context_.self};
+  Demand demand{.orbital_node = context_.self, .payload_version = kLatestPayloadVersion};
   const auto held_digests = space_.list_digests(kMaximumHeldDigests);
   std::uint64_t window_bytes = has_uplink ? compute_window_bytes(station) : 0;
   std::vector<DemandItem> reply_items;

@@ -174,7 +174,13 @@ std::optional<Duration> PushForwarder::estimate_forwarding_delay() const {
 }
 
 std::optional<Duration> PushForwarder::compute_nominal_delay() const {
-  if (context_.get_time() < recovery_end_time_) return kMaximumForwardingDelay;
+  const auto is_spilling_slowly = [this](NodeId gateway) {
+    const PeerStatus* status = peers_.find_status(gateway);
+    return status != nullptr && status->is_spilling_slowly;
+  };
+  if (context_.get_time() < recovery_end_time_ ||
+      std::ranges::any_of(peers_.get_open_gateways(), is_spilling_slowly))
+    return kMaximumForwardingDelay;
   const std::optional<BitRate> backhaul = context_.cluster.get_node(context_.self).backhaul;
   if (!backhaul) {
     if (do_gateways_accept_data() && slow_detector_.is_slow(context_.get_time())) return std::nullopt;

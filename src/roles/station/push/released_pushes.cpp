@@ -33,6 +33,7 @@ void ReleasedPushes::remove_push(const TransferId& id) {
 }
 
 void ReleasedPushes::remove_other_epochs(std::uint64_t epoch) {
+  if (std::exchange(announced_epoch_, epoch) == epoch) return;
   std::vector<TransferId> ids;
   for (const auto& [id, release] : releases_) {
     if (release.epoch != epoch) ids.push_back(id);

@@ -30,6 +30,7 @@ class ReleasedPushes {
   void remove_old_pushes();
 
   const NodeContext& context_;
+  std::optional<std::uint64_t> announced_epoch_;
   std::map<TransferId, Release> releases_;
   std::set<std::pair<WallTime, TransferId>> ids_by_time_;
 };
