@@ -39,6 +39,7 @@ class Transfer(TypedDict):
     path: NotRequired[str]
     is_deleted: NotRequired[bool]
     prefetch_bytes: NotRequired[int]
+    group: NotRequired[dict[str, Any]]
     cursor: NotRequired[int]
     destination: NotRequired[str]
 

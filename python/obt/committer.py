@@ -5,19 +5,37 @@ import threading
 import uuid
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from .client import ObtError, find_program, format_options, print_message
 from .files import Listing, list_files
-from .history import NewestCheckpoint, get_status_log_path, write_newest_checkpoint
+from .history import (
+    NewestCheckpoint,
+    StepLabel,
+    get_status_log_path,
+    read_newest_checkpoint,
+    write_newest_checkpoint,
+)
 from .settings import get_settings
 
-# Starts the archived name of a save from which a job cannot resume. restore() skips those,
-# and is_resumable_name() in the program keeps them from superseding a checkpoint.
+# Starts the archived name of a save from which a job cannot resume.
+# is_resumable_name() in the program keeps those from superseding a checkpoint.
 WEIGHTS_ONLY_PREFIX = "weights-only-"
 
 # A shell logs the exit status, because the commit may outlive the job. $1 is the commit id, $2 the log.
 _LOG_STATUS_SCRIPT = 'id=$1 log=$2; shift 2; "$@"; status=$?; echo "$id $status" >> "$log"; exit $status'
+
+
+class GroupRank(NamedTuple):
+    group: str
+    label: StepLabel
+    rank: int
+    rank_count: int
+
+    def format_options(self) -> list[str]:
+        label = self.label._asdict() | {"history_id": self.label.history_id or None}
+        return format_options(group=self.group, rank=self.rank, rank_count=self.rank_count, **label)
+
 
 _lock = threading.RLock()
 _running_commit: subprocess.Popen[bytes] | None = None
@@ -27,6 +45,7 @@ _last_checkpoint: NewestCheckpoint | None = None
 def start_commit(
     path: Path,
     files: Listing,
+    group_rank: GroupRank | None,
     method: Literal["link", "copy"] | None = None,
     is_weights_only: bool = False,
     members: Sequence[str] = (),
@@ -46,11 +65,16 @@ def start_commit(
         limit=settings.limit,
         json=True,
     )
+    command += group_rank.format_options() if group_rank else []
     with _lock:
         wait_for_commit()
-        if not is_weights_only:
-            _last_checkpoint = NewestCheckpoint(path, files, settings.node, commit_id)
-            write_newest_checkpoint(_last_checkpoint)
+        if group_rank and not is_weights_only:
+            label, rank = group_rank.label, group_rank.rank if group_rank.rank_count > 1 else None
+            _last_checkpoint = NewestCheckpoint(label, path, files, rank, commit_id, bool(members))
+            # A deferred save can end after a later obt.commit().
+            newest = read_newest_checkpoint()
+            if not newest or newest.label.run_id != label.run_id or newest.label < label:
+                write_newest_checkpoint(_last_checkpoint)
         # The new session keeps a signal to the job's process group from ending the commit.
         process = subprocess.Popen(
             command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, start_new_session=True
@@ -71,7 +95,7 @@ def wait_for_commit() -> None:
     with _lock:
         if _running_commit:
             _running_commit.wait()
-        if _last_checkpoint:
+        if _last_checkpoint and not _last_checkpoint.has_other_files:
             path = _last_checkpoint.path
             if late_names := sorted(list_files(path).keys() - _last_checkpoint.files.keys()):
                 print_message(

@@ -5,11 +5,11 @@ import ctypes
 import os
 import shlex
 import subprocess
-import sys
 import threading
 
 from .client import print_message
 from .history import read_commit_statuses
+from .ranks import get_global_rank, has_job_crashed
 from .saves import wait_for_previous_save
 from .settings import get_settings
 
@@ -20,6 +20,7 @@ class Drainer:
     """Keeps `obt watch --outbox --until-eof` running. If the job is killed, that program finishes alone."""
 
     def __init__(self) -> None:
+        self._is_rank_zero = get_global_rank() == 0
         self._earlier_commit_ids = read_commit_statuses().keys()
         self._read_end, write_end = os.pipe()
         self._pipe = open(write_end, "wb", buffering=0)
@@ -57,7 +58,7 @@ class Drainer:
             for commit_id, status in read_commit_statuses().items()
             if commit_id not in self._earlier_commit_ids
         ]
-        if not statuses and not hasattr(sys, "last_value"):  # An uncaught exception sets that.
+        if not statuses and self._is_rank_zero and not has_job_crashed():
             print_message(
                 "the job has committed no checkpoint; "
                 "if it saves without Trainer, Lightning or DCP, add `with obt.checkpoint(path):`"

@@ -1,11 +1,13 @@
 """Finds which files a save has written, and protects committed files from the next save."""
 
 import contextlib
+import filecmp
 import glob
 import os
 import shutil
 import stat
-from collections.abc import Iterable, Iterator
+import uuid
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -40,20 +42,41 @@ def _walk_files(path: Path, follows_links: bool) -> Iterator[Path]:
             yield from (Path(directory, name) for name in file_names)
 
 
-def list_files(path: Path, follows_links: bool = True) -> Listing:
-    """Returns an empty listing if `path` does not exist. `obt commit` follows links to directories too."""
+def _read_versions(root: Path, paths: Iterable[Path]) -> Listing:
     listing = {}
-    for file_path in _walk_files(path, follows_links) if path.is_dir() else [path]:
+    for path in paths:
         with contextlib.suppress(FileNotFoundError):
-            status = file_path.stat()
-            version = FileVersion(status.st_size, status.st_mtime_ns, status.st_ino)
-            listing[str(file_path.relative_to(path))] = version
+            status = path.stat()
+            listing[str(path.relative_to(root))] = FileVersion(
+                status.st_size, status.st_mtime_ns, status.st_ino
+            )
     return listing
 
 
-def find_written_files(before: Listing, after: Listing) -> set[str]:
+def list_files(path: Path, follows_links: bool = True, child_names: Collection[str] = ()) -> Listing:
+    """Returns an empty listing if `path` does not exist. `obt commit` follows links to directories too."""
+    listing: Listing = {}
+    for root in [path / name for name in child_names] or [path]:
+        listing |= _read_versions(path, _walk_files(root, follows_links) if root.is_dir() else [root])
+    return listing
+
+
+def list_children(directory: Path) -> Listing:
+    return _read_versions(directory, directory.glob("*"))
+
+
+def get_top_name(name: str) -> str:
+    """Returns the first component of a listing's key."""
+    return name.partition("/")[0]
+
+
+def find_written_files(before: Listing, after: Listing) -> Listing:
     """Ignores inodes, which detach_files() changes while other ranks take the listing `before`."""
-    return {name for name, version in after.items() if name not in before or before[name][:2] != version[:2]}
+    return {
+        name: version
+        for name, version in after.items()
+        if name not in before or before[name][:2] != version[:2]
+    }
 
 
 def list_open_output_files() -> set[Path]:
@@ -74,8 +97,34 @@ def detach_files(path: Path, names: Iterable[str]) -> None:
         if file_path.stat().st_nlink > 1:
             # A killed job must leave no copy in the checkpoint. A target may be on another file system.
             directory = path.parent if file_path.is_relative_to(path) else file_path.parent
-            copy_path = directory / f".obt-copy-{os.getpid()}"
+            copy_path = directory / f".obt-copy-{uuid.uuid4().hex}"
             try:
                 os.replace(shutil.copy2(file_path, copy_path), file_path)
             finally:
                 copy_path.unlink(missing_ok=True)
+
+
+def link_parts(parts: Mapping[int, tuple[Path, Listing]], own_rank: int | None, path: Path) -> Path:
+    """Joins the files of each rank by symbolic links below `path`, whose parent it empties first.
+
+    Where ranks have different files under one name, it takes that of own_rank.
+    """
+    sources: dict[str, dict[int, Path]] = {}
+    for rank, (root, files) in parts.items():
+        for name in files:
+            sources.setdefault(name, {})[rank] = root / name
+    shutil.rmtree(path.parent, ignore_errors=True)
+    for name, paths in sources.items():
+        source, *other_sources = paths.values()
+        if own_rank in paths:
+            source = paths[own_rank]
+        elif not all(filecmp.cmp(source, other, shallow=False) for other in other_sources):
+            if own_rank is not None:
+                continue
+            raise ObtError(
+                f"cannot restore: ranks {sorted(paths)} of the group have different files {source.name}, so "
+                f"the job needs {len(parts)} disks again, and a process group before obt.restore()"
+            )
+        (path / name).parent.mkdir(parents=True, exist_ok=True)
+        (path / name).symlink_to(source)
+    return path

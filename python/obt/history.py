@@ -1,24 +1,49 @@
 """The files from which another process learns what the job has committed."""
 
+import dataclasses
 import json
 import os
-from dataclasses import dataclass
+import re
+import uuid
 from pathlib import Path
+from typing import Any, NamedTuple
 
 from .files import FileVersion, Listing, list_files
 from .settings import get_settings
 
+_STEP_PATTERNS = (
+    r"(?:step|iter|iteration)[-_=.]?(\d+)",
+    r"(?:epoch|checkpoint|ckpt)[-_=.]?(\d+)",
+    r"^(\d+)\b",
+)
+_MAXIMUM_STEP_DIGITS = 15
 
-@dataclass(frozen=True)
+
+class StepLabel(NamedTuple):
+    """Identifies a step of the job's group. Labels of one history compare like their steps."""
+
+    attempt: int
+    step: int
+    run_id: str
+    history_id: str
+
+    def format_path(self, group: str) -> str:
+        return f"groups/{group}/{self.step}@{self.run_id}"
+
+
+@dataclasses.dataclass(frozen=True)
 class NewestCheckpoint:
-    """The last checkpoint that the job has committed or restored."""
+    """This disk's files of the last checkpoint that the job has committed or restored."""
 
+    label: StepLabel
     path: Path
     files: Listing
-    # The satellite whose stream has it.
-    node: str
-    # None for a restored checkpoint.
-    commit_id: str | None
+    # The rank of the group that has these files, or None if they are the whole checkpoint.
+    rank: int | None = None
+    # None unless this disk has committed them.
+    commit_id: str | None = None
+    # Whether `path` also has files that are not part of the checkpoint.
+    has_other_files: bool = False
 
     def is_intact(self) -> bool:
         """Whether the commit has succeeded, and the job has since changed or deleted none of its files."""
@@ -26,25 +51,61 @@ class NewestCheckpoint:
         return is_committed and self.files.items() <= list_files(self.path).items()
 
 
-def write_newest_checkpoint(newest: NewestCheckpoint) -> None:
-    temporary_path = get_settings().get_state_path(f"newest-{os.getpid()}.tmp")
-    temporary_path.write_text(json.dumps([str(newest.path), newest.files, newest.node, newest.commit_id]))
-    temporary_path.replace(get_settings().get_state_path("newest.json"))
+def parse_step_number(name: str) -> int | None:
+    for pattern in _STEP_PATTERNS:
+        if numbers := re.findall(pattern, name, re.IGNORECASE):
+            return int(numbers[-1]) if len(numbers[-1]) <= _MAXIMUM_STEP_DIGITS else None
+    return None
 
 
-def delete_newest_checkpoint() -> None:
-    get_settings().get_state_path("newest.json").unlink(missing_ok=True)
+def create_next_label(last_label: StepLabel | None, run_id: str, job_step: int | None) -> StepLabel:
+    """The step's number is `job_step`, unless that is unknown or would not follow the run's last."""
+    if last_label is None:
+        # The archive may have any attempt of this group, so none of them must count as newer.
+        return StepLabel(0, 1 if job_step is None else job_step, run_id, history_id=uuid.uuid4().hex[:12])
+    is_same_run = last_label.run_id == run_id
+    if job_step is None or (is_same_run and job_step <= last_label.step):
+        job_step = last_label.step + 1
+    return StepLabel(last_label.attempt + (not is_same_run), job_step, run_id, last_label.history_id)
+
+
+def _write_record(name: str, value: object) -> None:
+    temporary_path = get_settings().get_state_path(f"{uuid.uuid4().hex}.tmp")
+    temporary_path.write_text(json.dumps(value, default=os.fspath))
+    temporary_path.replace(get_settings().get_state_path(name))
+
+
+def _read_record(name: str) -> Any:
+    try:
+        return json.loads(get_settings().get_state_path(name).read_bytes())
+    except (FileNotFoundError, ValueError):  # A power loss can truncate it.
+        return None
+
+
+def write_last_label(label: StepLabel) -> None:
+    """Records the step that the job has last restored, or has begun to save."""
+    _write_record("label.json", label)
+
+
+def has_history() -> bool:
+    return get_settings().get_state_path("label.json").exists()
+
+
+def read_last_label() -> StepLabel | None:
+    fields = _read_record("label.json")
+    return StepLabel(*fields) if fields else None
+
+
+def write_newest_checkpoint(newest: NewestCheckpoint | None) -> None:
+    _write_record("newest.json", newest and vars(newest))
 
 
 def read_newest_checkpoint() -> NewestCheckpoint | None:
-    try:
-        path, files, node, commit_id = json.loads(get_settings().get_state_path("newest.json").read_bytes())
-    except FileNotFoundError:
+    if not (fields := _read_record("newest.json")):
         return None
-    except ValueError:
-        # A power loss has truncated the record. No commit has this id, so restore() uses the archive.
-        return NewestCheckpoint(Path(), {}, get_settings().node, "unknown")
-    return NewestCheckpoint(Path(path), {name: FileVersion(*files[name]) for name in files}, node, commit_id)
+    files = {name: FileVersion(*version) for name, version in fields["files"].items()}
+    fields.update(label=StepLabel(*fields["label"]), path=Path(fields["path"]), files=files)
+    return NewestCheckpoint(**fields)
 
 
 def get_status_log_path() -> Path:

@@ -2,16 +2,20 @@
 
 import argparse
 import atexit
+import dataclasses
+import fcntl
 import json
 import os
 import subprocess
 import sys
+import uuid
 from pathlib import Path
 
 from .client import EXIT_USAGE, ObtError, find_program, format_options, print_message
 from .drainer import Drainer
 from .hooks import install_hooks
 from .ranks import get_global_rank, wait_for_gloo_threads
+from .resume import NEW_JOB, OUTBOX
 from .settings import Settings, get_settings
 
 
@@ -22,7 +26,7 @@ def parse_arguments() -> argparse.Namespace:
         description="Runs a training job, and archives each checkpoint of Trainer, Lightning or DCP.",
         allow_abbrev=False,
     )
-    parser.add_argument("--stream", required=True, help="the stream of the job's checkpoints")
+    parser.add_argument("--stream", required=True, help="the stream and the group of the job's checkpoints")
     for name, metavar, text in (
         ("cluster", "FILE", "the fleet's cluster.toml"),
         ("node", "NAME", "this satellite"),
@@ -41,8 +45,10 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument(
         "--restore-from",
-        metavar="NODE",
-        help="the satellite whose checkpoint obt.restore() pulls, or `none` for a new job",
+        metavar="SOURCE",
+        help="for obt.restore(): `none` starts a new job without a contact; `outbox` also restarts it "
+        "without one, if it has run nowhere else since; groups/GROUP/STEP or objects/NODE/STREAM/SEQUENCE "
+        "is used until the job has a checkpoint of its own",
     )
     parser.add_argument(
         "--keep-latest", metavar="N", help="supersede waiting checkpoints, except the newest N"
@@ -63,6 +69,9 @@ def parse_arguments() -> argparse.Namespace:
         del arguments.command[0]
     if not arguments.command:
         parser.error("SCRIPT is required")
+    source = arguments.restore_from
+    if source not in (None, NEW_JOB, OUTBOX) and not source.startswith(("groups/", "objects/")):
+        parser.error(f"--restore-from {source}: expected none, outbox, or a path below groups/ or objects/")
     if sys.flags.ignore_environment or sys.flags.no_site:
         parser.error("Python's options -E, -I and -S would disable the hooks")
     return arguments
@@ -88,6 +97,18 @@ def check_settings(settings: Settings) -> None:
         raise ObtError(f"--node {settings.node} is no orbital node of {settings.cluster}")
 
 
+def try_lock_outbox(settings: Settings) -> bool:
+    """One rank of each outbox succeeds, also if one torchrun gives its ranks different outboxes."""
+    descriptor = os.open(settings.get_state_path("drainer.lock"), os.O_RDWR | os.O_CREAT, 0o666)
+    os.set_inheritable(descriptor, True)  # The lock lasts across exec, and no child inherits it.
+    try:
+        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError:
+        os.close(descriptor)
+        return False
+    return True
+
+
 def launch_job() -> None:
     arguments = parse_arguments()
     settings = Settings(
@@ -101,14 +122,18 @@ def launch_job() -> None:
         priority=arguments.priority,
         deadline=arguments.deadline,
         timeout=arguments.timeout,
-        drainer_process_id=os.getpid() if get_global_rank() == 0 else None,
+        run_id=uuid.uuid4().hex[:12],
+        drainer_process_id=None,
     )
     try:
         os.environ["OBT_BINARY"] = find_program()
-        if settings.drainer_process_id:
+        is_first_local_rank = get_global_rank() == 0 or os.environ.get("LOCAL_RANK", "0") == "0"
+        if is_first_local_rank:
             check_settings(settings)
         os.makedirs(settings.outbox, mode=0o700, exist_ok=True)
         settings.get_state_path("").mkdir(exist_ok=True)
+        if try_lock_outbox(settings) or is_first_local_rank:
+            settings = dataclasses.replace(settings, drainer_process_id=os.getpid())
     except (ObtError, OSError) as error:
         print_message(str(error))
         sys.exit(1)

@@ -2,8 +2,10 @@
 
 import contextlib
 import os
+import pickle
 import sys
 import time
+import uuid
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -13,6 +15,7 @@ from .client import ObtError
 Value = TypeVar("Value")
 
 _GLOO_TIMEOUT_S = 5
+_MAXIMUM_POLL_INTERVAL_S = 0.05
 
 
 def get_distributed() -> Any:
@@ -29,6 +32,11 @@ def get_global_rank() -> int:
 def get_world_size() -> int:
     distributed = get_distributed()
     return int(distributed.get_world_size() if distributed else os.environ.get("WORLD_SIZE") or 1)
+
+
+def has_job_crashed() -> bool:
+    """Whether an uncaught exception has ended the main thread."""
+    return hasattr(sys, "last_value")
 
 
 def _is_gloo_thread_runnable() -> bool:
@@ -62,8 +70,7 @@ class Ranks:
     def gather_values(self, value: Value) -> list[Value]:
         """Returns each rank's value, so it is also a barrier.
 
-        An asynchronous DCP save calls this beside the training loop. barrier() could select the loop's NCCL
-        backend there, while an object collective selects the CPU backend, as DCP's own collectives do.
+        barrier() could select NCCL, while an object collective prefers the CPU backend, as DCP's own do.
         """
         if self._distributed is None:
             return [value]
@@ -83,3 +90,64 @@ class Ranks:
             if isinstance(result, ObtError):
                 raise result
         return results
+
+    def close(self) -> None:
+        """Every rank calls this after its last step."""
+
+
+class StoreRanks(Ranks):
+    """All ranks, through the key-value store of torch.distributed.
+
+    It works beside the job's own collectives, and after destroy_process_group().
+    """
+
+    @staticmethod
+    def create(ranks: Ranks, has_timeout: bool = True) -> Ranks:
+        """Runs one collective on `ranks`, which must be all ranks of the job or only this process."""
+        if ranks.get_count() == 1:
+            return Ranks(is_distributed=False)
+        return StoreRanks(f"obt/{ranks.gather_values(uuid.uuid4().hex)[0]}", has_timeout)
+
+    def __init__(self, prefix: str, has_timeout: bool) -> None:
+        self._store = get_distributed().distributed_c10d._get_default_store()
+        self._prefix = prefix
+        self._timeout_s = self._store.timeout.total_seconds() if has_timeout else float("inf")
+        self._rank, self._count = get_global_rank(), get_world_size()
+        self._round_count = 0
+        self._has_failed = False
+
+    def get_count(self) -> int:
+        return self._count
+
+    def gather_values(self, value: Value) -> list[Value]:
+        self._round_count += 1
+        key = f"{self._prefix}/{self._round_count}"
+        self._has_failed = True
+        self._store.set(f"{key}/{self._rank}", pickle.dumps(value))
+        self._store.add(key, 1)
+        self._wait_for_all_ranks(key)
+        values = self._store.multi_get([f"{key}/{rank}" for rank in range(self._count)])
+        self._has_failed = False
+        return list(map(pickle.loads, values))
+
+    def close(self) -> None:
+        """The store may end with rank 0, so that rank leaves last."""
+        if self._has_failed:
+            return
+        self._store.add(self._prefix, 1)
+        if self._rank != 0:
+            return
+        self._wait_for_all_ranks(self._prefix)
+        for index in range(1, self._round_count + 1):
+            for suffix in "", *(f"/{rank}" for rank in range(self._count)):
+                self._store.delete_key(f"{self._prefix}/{index}{suffix}")
+        self._store.delete_key(self._prefix)
+
+    def _wait_for_all_ranks(self, counter_key: str) -> None:
+        """It polls, because a blocking call would hold the connection that the job's own calls need."""
+        start_time = time.monotonic()
+        while (count := self._store.add(counter_key, 0)) < self._count:
+            elapsed_s = time.monotonic() - start_time
+            if elapsed_s > self._timeout_s or has_job_crashed():
+                raise ObtError(f"{self._count - count} of the job's {self._count} ranks have not finished it")
+            time.sleep(min(0.001 + elapsed_s / 4, _MAXIMUM_POLL_INTERVAL_S))

@@ -6,87 +6,69 @@ import os
 import subprocess
 from pathlib import Path
 
-from .client import EXIT_TIMEOUT, Client, CommandError, ObtError, Transfer, print_message
-from .committer import WEIGHTS_ONLY_PREFIX, wait_for_commit
-from .files import list_files
+from . import saves
+from .client import ObtError, print_message
+from .disks import read_rank_state, split_by_disk
+from .files import Listing, link_parts, list_files
 from .history import (
     NewestCheckpoint,
-    delete_newest_checkpoint,
+    StepLabel,
+    read_last_label,
     read_newest_checkpoint,
+    write_last_label,
     write_newest_checkpoint,
 )
+from .ranks import Ranks, StoreRanks, get_global_rank
+from .restore_pulls import ArchivedStep, RestorePulls
 from .settings import get_settings
 
-# The value of --restore-from that starts a new job.
-NO_SOURCE = "none"
+# The values of --restore-from that name no path.
+NEW_JOB = "none"
+OUTBOX = "outbox"
 
-# The last result of restore() as text, which the ranks compare before each save. None if it was not called.
-restored_path: str | None = None
+# What precedes the first step of a group that the archive does not have.
+_INITIAL_LABEL = StepLabel(attempt=-1, step=0, run_id="", history_id="")
 
 
 def restore() -> str | None:
-    """Returns the path of the job's newest checkpoint, or None if it has none.
+    """Returns the path of the job's newest complete checkpoint, or None if it has none. All ranks call this.
 
-    If that checkpoint is not intact on this disk, the call pulls it, and waits for as many contacts as that
-    takes. The ranks agree through the outbox, so they need no process group.
+    It asks the archive, pulls what this disk lacks, and waits for as many contacts as that takes. Ranks agree
+    through torch.distributed if it is initialized, and otherwise only those that share an outbox do.
     """
-    global restored_path
-    wait_for_commit()
-    with get_settings().get_state_path("restore.lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        newest = _select_checkpoint()
-    path = str(newest.path) if newest else None
-    restored_path = str(path)
-    print_message(f"resuming from {path}" if path else "there is no checkpoint to resume from")
-    return path
-
-
-def _select_checkpoint() -> NewestCheckpoint | None:
-    settings = get_settings()
-    origin_path = settings.get_state_path("origin")
-    origin = origin_path.read_text() if origin_path.exists() else None
-    # --restore-from applies once, so that a restart with the same command line keeps the job's progress.
-    if settings.restore_from in (None, origin):
-        newest = read_newest_checkpoint()
-        if newest is None and _is_empty_result_held():
-            return None
-        if newest and newest.is_intact():
-            return newest
-        if newest:
-            _drain_outbox()
-            if newest.is_intact():  # The commit of a killed job has finished meanwhile.
-                return newest
-            if transfer := _pull_newest_checkpoint([newest.node]):
-                return _record_pull(transfer)
-
-    source = settings.restore_from
-    if source == NO_SOURCE:
-        transfer = None
+    if saves.deferred_save:
+        saves.deferred_save.end()
+        saves.deferred_save.wait_until_committed()
+    saves.wait_for_previous_save()
+    job_ranks = Ranks(is_distributed=True)
+    if job_ranks.get_count() > 1:
+        # A wait for a contact exceeds any collective's timeout.
+        with contextlib.closing(StoreRanks.create(job_ranks, has_timeout=False)) as ranks:
+            newest = _Restore(ranks).select_checkpoint()
     else:
-        _drain_outbox()
-        transfer = _pull_newest_checkpoint([source] if source else settings.list_orbital_nodes())
-        if source and not transfer:
-            raise ObtError(
-                f"--restore-from {source}: the archive has no checkpoint in {source}/{settings.stream}"
-            )
-    if transfer:
-        newest = _record_pull(transfer)
-        origin_path.write_text(newest.node)
+        newest = _select_checkpoint_once()
+    saves.restored_step = newest.label.format_path(get_settings().stream) if newest else str(None)
+    print_message(f"resuming from {newest.path}" if newest else "there is no checkpoint to resume from")
+    return str(newest.path) if newest else None
+
+
+def _select_checkpoint_once() -> NewestCheckpoint | None:
+    """While the first caller lives, the other ranks get its result. A later launch asks the archive again."""
+    settings = get_settings()
+    with settings.get_state_path("restore.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        result_path = settings.get_state_path("result.lock")
+        if _is_locked(result_path):
+            newest = read_newest_checkpoint()
+            if newest is None or (_is_whole(newest) and not newest.has_other_files):
+                return newest
+        newest = _Restore(Ranks(is_distributed=False)).select_checkpoint()
+        fcntl.flock(os.open(result_path, os.O_RDWR | os.O_CREAT, 0o666), fcntl.LOCK_SH)
         return newest
-    delete_newest_checkpoint()
-    origin_path.write_text(NO_SOURCE)
-    _hold_empty_result()
-    return None
 
 
-def _hold_empty_result() -> None:
-    """While this process lives, the other ranks also get None. A later launch asks the archive again."""
-    path = get_settings().get_state_path("empty.lock")
-    fcntl.flock(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), fcntl.LOCK_SH)
-
-
-def _is_empty_result_held() -> bool:
-    with get_settings().get_state_path("empty.lock").open("w") as lock:
+def _is_locked(path: Path) -> bool:
+    with path.open("w") as lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
@@ -94,120 +76,117 @@ def _is_empty_result_held() -> bool:
     return False
 
 
-def _record_pull(transfer: Transfer) -> NewestCheckpoint:
-    path = Path(transfer["path"])
-    if not path.exists():
-        raise ObtError(f"the node has restored the checkpoint to {path}, which this process cannot access")
-    newest = NewestCheckpoint(path, list_files(path), _parse_object_name(transfer)[0], None)
-    write_newest_checkpoint(newest)
-    return newest
+def _is_whole(newest: NewestCheckpoint | None) -> bool:
+    return newest is not None and newest.rank is None and newest.is_intact()
 
 
-def _drain_outbox() -> None:
-    settings = get_settings()
-    command = settings.build_drain_command(once=True, timeout=settings.timeout)
-    if status := subprocess.call(command, stdin=subprocess.DEVNULL, stdout=2):
-        raise ObtError(f"cannot restore: draining {settings.outbox} has failed with status {status}")
+class _Restore:
+    """Every rank of `ranks` runs the same steps, in which only the leaders of the disks act."""
 
-
-def _pull_newest_checkpoint(source_nodes: list[str]) -> Transfer | None:
-    """Returns the visible pull, or None if the archive has no checkpoint of these nodes."""
-    settings = get_settings()
-    client = settings.create_client()
-    print_message(f"requesting the newest checkpoint of stream {settings.stream}, which needs a contact")
-    if settings.node in source_nodes:
-        _wait_for_pushes(client, settings.stream)
-    # A launch that was killed while it waited has left its pulls, whose progress this launch keeps.
-    restore_stream = f"{settings.stream}-restore"
-    earlier_pulls = _list_transfers(client, restore_stream, "pull", "queued,active,failed,visible")
-
-    def request_checkpoint(node: str, sequence: object) -> Transfer:
-        return client.pull(f"objects/{node}/{settings.stream}/{sequence}", restore_stream, priority=1)
-
-    requests = [request_checkpoint(node, "latest") for node in source_nodes]
-    candidates = []
-    for request in requests:
-        answer = _wait_for_answer(client, request)
-        sequence = _parse_object_name(answer)[1] if answer else 0
-        node = request["name"].split("/")[1]
-        while sequence > 0:
-            if answer and not _parse_object_name(answer)[2].startswith(WEIGHTS_ONLY_PREFIX):
-                candidates.append(answer)
-                break
-            if answer:
-                _abandon_pull(client, answer)
-            sequence -= 1
-            answer = _wait_for_answer(client, request_checkpoint(node, sequence)) if sequence else None
-
-    selected = _prefer_earlier_pull(candidates[0], earlier_pulls) if len(candidates) == 1 else None
-    for pull in earlier_pulls + candidates:
-        if pull is not selected:
-            _abandon_pull(client, pull)
-    if len(candidates) > 1:
-        raise ObtError(
-            f"several satellites have checkpoints of stream {settings.stream}: "
-            f"{', '.join(candidate['name'] for candidate in candidates)}; "
-            "name the one that ran the job last with --restore-from NODE"
+    def __init__(self, ranks: Ranks) -> None:
+        self._ranks = ranks
+        self._settings = get_settings()
+        self._disks = split_by_disk(ranks.run_step(read_rank_state))
+        rank = get_global_rank()
+        (self._disk_index,) = (
+            index for index, disk in enumerate(self._disks) if any(state.rank == rank for state in disk)
         )
-    if selected is None:
-        return None
-    print_message(f"pulling {selected['name']}; `obt status {selected['id']}` shows its progress")
-    transfer = client.wait(selected["id"])
-    for pull in _list_transfers(client, restore_stream, "pull", "visible"):
-        if pull["id"] != transfer["id"] and not pull["is_deleted"]:
-            with contextlib.suppress(CommandError):  # An earlier restore that stays only costs space.
-                client.run_command("rm", pull["id"])
-    return transfer
+        self._is_leader = self._disks[self._disk_index][0].rank == rank
+        self._pulls = RestorePulls()
 
+    def select_checkpoint(self) -> NewestCheckpoint | None:
+        source = self._settings.restore_from
+        has_history = any(state.has_history for disk in self._disks for state in disk)
+        if source in (NEW_JOB, OUTBOX) and not has_history:
+            return None
+        if not (len(self._disks) == 1 and any(self._ranks.run_step(self._use_local_checkpoint))):
+            self._ranks.run_step(self._wait_for_pushes)
+            self._fetch_newest_step(None if source in (NEW_JOB, OUTBOX) else source)
+        # The leaders have written their records before the last step ended.
+        return read_newest_checkpoint()
 
-def _list_transfers(client: Client, stream: str, direction: str, states: str) -> list[Transfer]:
-    page = client.run_command("status", stream=stream, direction=direction, state=states, limit=0)
-    return list(page["transfers"])
+    def _use_local_checkpoint(self) -> bool:
+        """A job on one disk need not wait for its pushes, unless the archive has a later step."""
+        newest = read_newest_checkpoint()
+        if not self._is_leader or newest is None or not _is_whole(newest):
+            return False
+        if self._settings.restore_from != OUTBOX:
+            step = self._pulls.request_step(f"groups/{self._settings.stream}/latest")
+            if step and (
+                step.label.history_id != newest.label.history_id or step.label[:2] > newest.label[:2]
+            ):
+                return False
+            self._pulls.release_pulls([newest.path / name for name in newest.files])
+        self._record_parts(newest.label, {0: (newest.path, newest.files)}, newest.has_other_files)
+        return True
 
+    def _wait_for_pushes(self) -> None:
+        """Until this disk's commits are visible, the archive's `latest` is an older step."""
+        if not self._is_leader:
+            return
+        command = self._settings.build_drain_command(once=True, timeout=self._settings.timeout)
+        if status := subprocess.call(command, stdin=subprocess.DEVNULL, stdout=2):
+            raise ObtError(
+                f"cannot restore: draining {self._settings.outbox} has failed with status {status}"
+            )
+        self._pulls.wait_for_pushes()
 
-def _wait_for_pushes(client: Client, stream: str) -> None:
-    """Until this node's pushes are final, the archive's `latest` is an older checkpoint."""
-    for push in _list_transfers(client, stream, "push", "queued,active,failed"):
-        try:
-            client.wait(push["id"])
-        except CommandError as error:
-            if error.transfer is None or error.transfer["state"] != "abandoned":
-                raise
+    def _fetch_newest_step(self, initial_source: str | None) -> None:
+        """One rank selects the step for all, and selects again if retention has deleted it meanwhile."""
+        is_first_leader = self._is_leader and self._disk_index == 0
+        deleted_step = None
+        while True:
+            selections = self._ranks.run_step(
+                lambda: self._request_newest_step(initial_source) if is_first_leader else None
+            )
+            step = next(filter(None, selections), None)
+            if step and step == deleted_step:
+                raise ObtError(f"cannot restore: the archive does not deliver every rank of {step.path}")
+            if all(self._ranks.run_step(lambda step=step: self._fetch_step(step))):  # type: ignore[misc]
+                return
+            deleted_step = step
 
+    def _request_newest_step(self, initial_source: str | None) -> ArchivedStep | None:
+        step = self._pulls.request_step(f"groups/{self._settings.stream}/latest")
+        if step or not initial_source:
+            return step
+        if not (step := self._pulls.request_step(initial_source)):
+            raise ObtError(f"--restore-from {initial_source}: the archive has no such checkpoint")
+        return step._replace(label=_INITIAL_LABEL)
 
-def _wait_for_answer(client: Client, pull: Transfer) -> Transfer | None:
-    """Returns the pull once the archive has named its file, or None if there is no such file."""
-    while pull["sha256"] is None:
-        try:
-            pull = client.wait(pull["id"], timeout=1)
-        except CommandError as error:
-            pull = error.transfer or pull
-            # A pull of a deleted file is `failed`, and blocks its stream. A lost `latest` is an error.
-            is_missing = pull["state"] == "refused" or not pull["name"].endswith("/latest")
-            if pull["reason_code"] == "object_missing" and is_missing:
-                _abandon_pull(client, pull)
-                return None
-            if error.status != EXIT_TIMEOUT:
-                raise
-    return pull
+    def _fetch_step(self, step: ArchivedStep | None) -> bool:
+        """Returns False if the archive no longer has the step."""
+        if not self._is_leader:
+            return True
+        if step is None:
+            write_newest_checkpoint(None)
+            write_last_label(read_last_label() or _INITIAL_LABEL)
+            return True
+        parts: dict[int, tuple[Path, Listing]] = {}
+        newest = read_newest_checkpoint()
+        if not (newest and newest.label == step.label != _INITIAL_LABEL and newest.is_intact()):
+            newest = None
+        if newest:
+            parts[newest.rank or 0] = newest.path, newest.files
+        is_whole = newest and newest.rank is None
+        missing_ranks = [] if is_whole else [rank for rank in range(step.rank_count) if rank not in parts]
+        used_paths = [path / name for path, files in parts.values() for name in files]
+        if (paths := self._pulls.pull_ranks(step, missing_ranks, used_paths)) is None:
+            return False
+        parts |= {rank: (path, list_files(path)) for rank, path in paths.items()}
+        self._record_parts(step.label, parts, bool(newest and newest.has_other_files))
+        return True
 
-
-def _parse_object_name(pull: Transfer) -> tuple[str, int, str]:
-    """Returns NODE, SEQUENCE and NAME from an answered pull's objects/NODE/STREAM/SEQUENCE/NAME."""
-    _, node, _, sequence, name = pull["name"].split("/")
-    return node, int(sequence), name
-
-
-def _prefer_earlier_pull(pull: Transfer, earlier_pulls: list[Transfer]) -> Transfer:
-    for earlier in earlier_pulls:
-        is_same_file = (earlier["name"], earlier["sha256"]) == (pull["name"], pull["sha256"])
-        if is_same_file and earlier["state"] in ("queued", "active"):
-            return earlier
-    return pull
-
-
-def _abandon_pull(client: Client, pull: Transfer) -> None:
-    # The pull may have become visible. If it stays pending for another reason, it only costs time.
-    with contextlib.suppress(CommandError):
-        if pull["state"] in ("queued", "active", "failed"):
-            client.run_command("abandon", pull["id"])
+    def _record_parts(
+        self, label: StepLabel, parts: dict[int, tuple[Path, Listing]], has_other_files: bool
+    ) -> None:
+        path, files = next(iter(parts.values()))
+        if len(parts) > 1 or has_other_files:
+            own_rank = self._disk_index if len(parts) == len(self._disks) else None
+            path = link_parts(parts, own_rank, self._settings.get_state_path("restored") / path.name)
+            files = list_files(path)
+        write_newest_checkpoint(NewestCheckpoint(label, path, files))
+        # A later step of which this disk has saved its rank may still complete, and must not count as newer.
+        last_label = read_last_label()
+        is_comparable = last_label and last_label.history_id == label.history_id
+        write_last_label(max(label, last_label) if last_label and is_comparable else label)

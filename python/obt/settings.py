@@ -24,6 +24,8 @@ class Settings:
     priority: str | None
     deadline: str | None
     timeout: str
+    # Of this launch. All ranks use that of rank 0.
+    run_id: str
     # The process that drains the outbox, or None if that is another rank's task.
     drainer_process_id: int | None
 

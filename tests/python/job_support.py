@@ -72,11 +72,12 @@ class Job:
 class Fleet(Cluster):
     """A cluster, and a working directory for the jobs of each satellite."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, satellites=SATELLITES, satellite_settings=""):
         scenario = write_scenario(
             directory / "scenario",
-            nodes=(*SATELLITES, "gs-01", "gs-02", "gs-03", "archive-1"),
-            contacts=[f"{node},gs-{node[-2:]},0,3600,200,100,1,5,1" for node in SATELLITES],
+            nodes=(*satellites, *(f"gs-{node[-2:]}" for node in satellites), "archive-1"),
+            contacts=[f"{node},gs-{node[-2:]},0,3600,200,100,1,5,1" for node in satellites],
+            node_settings=dict.fromkeys(satellites, satellite_settings),
         )
         super().__init__(scenario, directory / "cluster")
         self.root = directory

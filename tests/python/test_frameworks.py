@@ -118,11 +118,12 @@ def test_dcp_commits_each_step_once(fleet, variant):
 
 
 def test_part_of_a_checkpoint_is_never_committed(fleet):
-    output = fleet.start_ranks("partial_saves_job.py").wait()
+    output = fleet.start_ranks("partial_saves_job.py").wait(expected_status=1)
 
-    for case in "separate_disks", "separate_disks_async", "separate_disks_nested":
-        for rank in 0, 1:
-            assert re.search(f"ERROR {case} rank={rank}: .*__1_0.distcp to a disk", output), output
+    for name in "step-1", "step-2":
+        assert re.search(f"{name} is not committed: .*__1_0.distcp to a disk", output), output
+    for rank in 0, 1:
+        assert re.search(f"ERROR separate_disks_nested rank={rank}: .*__1_0.distcp to a disk", output), output
     assert len(re.findall("ERROR (one_rank|subgroup) .* saved by 1 of the job's 2 ranks", output)) == 4
     assert fleet.list_archived_names() == ["step-5", "step-6.ckpt", "step-7"]
     files = hash_files(fleet.list_archive()[0])
@@ -130,12 +131,40 @@ def test_part_of_a_checkpoint_is_never_committed(fleet):
     assert {"rank1.txt", "model/.metadata", "loader1/.metadata"} <= files.keys()
 
 
+def test_checkpoint_has_its_late_files_and_all_of_its_dcp_directories(fleet):
+    output = fleet.start_ranks("checkpoint_parts_job.py").wait()
+
+    assert output.count("save them into one directory") == 2
+    late_names, dcp_names = {"late0", "late1"}, {".metadata", "__0_0.distcp", "__1_0.distcp"}
+    assert [(path.name, {child.name for child in path.iterdir()}) for path in fleet.list_archive()] == [
+        ("step-1", dcp_names | late_names),
+        ("step-2", {"model", "ema"} | late_names),
+        ("out", {"model-step3", "optimizer-step3"}),
+        *[("last", {"model", "optimizer"} | late_names)] * 2,
+        ("step-6", dcp_names),
+        ("best", dcp_names),
+        ("step-9", dcp_names | late_names),
+    ]
+    assert hash_files(fleet.list_archive()[1]) == hash_files(fleet.get_job_directory() / "out/step-2")
+
+
+def test_exception_after_dcp_save_commits_nothing(fleet):
+    source = """
+        import torch, torch.distributed.checkpoint as dcp
+        for step in 1, 2:
+            dcp.save({"weights": torch.ones(1)}, checkpoint_id=f"step-{step}")
+        raise OSError("cannot write step-2/extra.pt")
+    """
+    assert "step-2 is not committed" in fleet.start_script(source, python=FRAMEWORK_PYTHON).wait(1)
+    assert fleet.list_archived_names() == ["step-1"]
+
+
 def test_ranks_with_different_restores_commit_nothing(fleet):
     """The ranks have separate outboxes, and only that of rank 0 has a history."""
     source = """
         import torch.distributed as dist
-        dist.init_process_group("gloo")
         obt.restore()
+        dist.init_process_group("gloo")
         with obt.checkpoint("step-2"):
             pathlib.Path("step-2").write_text("2")
     """
@@ -143,7 +172,7 @@ def test_ranks_with_different_restores_commit_nothing(fleet):
     fleet.start_script(first_save, "--restore-from=none", "--outbox=outbox0").wait()
     variables = {"python": FRAMEWORK_PYTHON, "WORLD_SIZE": 2, "MASTER_PORT": find_free_port()}
     jobs = [
-        fleet.start_script(source, "--restore-from=none", f"--outbox=outbox{rank}", RANK=rank, **variables)
+        fleet.start_script(source, "--restore-from=outbox", f"--outbox=outbox{rank}", RANK=rank, **variables)
         for rank in (0, 1)
     ]
     for job in jobs:

@@ -65,6 +65,7 @@ def test_installed_sitecustomize_still_runs(fleet, tmp_path):
         (["--keep-latest", "many"], {}, "--keep-latest"),
         (["--limit", "large"], {}, "large"),
         (["--timeout", "soon"], {}, "soon"),
+        (["--restore-from", "sat-02"], {}, "expected none, outbox, or a path"),
         (["--outbox", ".."], {}, "is no outbox"),
         ([], {"OBT_NODE": ""}, "--node"),
         ([], {"OBT_BINARY": "missing-program"}, "put obt on PATH"),
@@ -226,10 +227,31 @@ def test_weights_do_not_supersede_the_newest_resumable_checkpoint(fleet, locatio
 
 
 def test_hook_links_a_reused_name_instead_of_copying_it(fleet):
+    with fleet.pause_node("sat-01"):
+        job = fleet.start_script(SAVE + "\n        save('last', '1'); save('last', '2'); print('SAVED')")
+        job.wait_for_output("SAVED")
+        assert (fleet.get_job_directory() / "last" / "weights").stat().st_nlink == 2
+    job.wait()
+
+
+def test_drainer_copies_a_reused_name_while_the_node_is_down(fleet):
+    """The next save then has nothing to copy."""
     fleet.kill_node("sat-01")
-    job = fleet.start_script(SAVE + "\n        save('last', '1'); save('last', '2')", "--timeout=0")
-    job.wait(expected_status=1)
-    assert (fleet.get_job_directory() / "last" / "weights").stat().st_nlink == 2
+    source = """
+        import time
+        save("step-1"); save("last", "1")
+        inode = os.stat("last/weights").st_ino
+        while os.stat("last/weights").st_nlink > 1:
+            time.sleep(0.05)
+        save("last", "2")
+        assert os.stat("last/weights").st_ino == inode and os.stat("step-1/weights").st_nlink == 2
+        print("FINISHED")
+    """
+    job = fleet.start_script(SAVE + source)
+    job.wait_for_output("FINISHED")
+    fleet.restart_node("sat-01")
+    job.wait()
+    assert read_archived_weights(fleet) == ["step-1", "1", "2"]
 
 
 def test_keep_latest_supersedes_and_limit_holds_the_job(fleet):
@@ -334,7 +356,7 @@ def test_failed_or_empty_save_commits_nothing(fleet):
         with obt.checkpoint("step-1"):
             pass
     """
-    assert "without writing a file there" in fleet.start_script(source).wait(expected_status=1)
+    assert "without leaving a file there" in fleet.start_script(source).wait(expected_status=1)
     assert fleet.list_archive() == []
 
 
@@ -367,10 +389,36 @@ def test_file_added_after_the_commit_is_named(fleet):
     assert "the archive lacks late.json" in fleet.start_script(source).wait()
 
 
-def test_restore_of_an_intact_checkpoint_needs_no_node(fleet):
+def test_intact_checkpoint_is_not_pulled_and_with_the_outbox_option_needs_no_node(fleet):
     save_checkpoints(fleet, "step-1", "step-2")
+    assert f"resuming from {fleet.get_job_directory()}/step-2" in fleet.start_script("obt.restore()").wait()
+    assert fleet.run_json("sat-01", "ls")["files"] == []
     fleet.kill_node("sat-01")
-    assert restore_weights(fleet) == "step-2"
+    assert restore_weights(fleet, "--restore-from=outbox") == "step-2"
+
+
+@pytest.mark.parametrize("options", [(), ("--restore-from=none",)])
+def test_job_that_returns_to_an_older_history_gets_the_newest_attempt(fleet, options):
+    def run_job(name, node, *options):
+        output = fleet.start_script(
+            f"{SAVE}{PRINT_RESTORED}        save({name!r})", *options, node=node
+        ).wait()
+        fleet.list_archive(node)
+        return re.search("RESTORED (.*)", output)[1]
+
+    assert run_job("step-9", "sat-01", *options) == "None"
+    assert run_job("step-5", "sat-02") == "step-9"
+    assert run_job("last", "sat-01", *options) == "step-5"
+    steps = fleet.run_json("archive-1", "ls", "groups/run")["steps"]
+    assert [(step["attempt"], step["step"]) for step in steps] == [(0, 9), (1, 5), (2, 6)]
+    assert len({step["run_id"] for step in steps}) == 3
+
+
+def test_each_save_of_a_run_has_a_higher_step(fleet):
+    save_checkpoints(fleet, "epoch=1-step=20", "best", "step-21", "checkpoint-30", "40", "resnet50")
+    fleet.list_archive()
+    steps = fleet.run_json("archive-1", "ls", "groups/run")["steps"]
+    assert [step["step"] for step in steps] == [20, 21, 22, 30, 40, 41]
 
 
 @pytest.mark.parametrize("damage", ["overwritten", "deleted", "truncated_record"])
@@ -432,26 +480,30 @@ def test_restore_skips_weights_and_deleted_files(fleet):
     assert [file["name"][-6:] for file in fleet.run_json("sat-02", "ls")["files"]] == ["step-1"]
 
 
-def test_restore_never_guesses_between_satellites(fleet):
-    save_checkpoints(fleet, "step-1")
+def test_restore_never_guesses_between_launches_that_have_not_restored(fleet):
+    save_checkpoints(fleet, "step-9")
     save_checkpoints(fleet, "step-2", node="sat-02")
     fleet.list_archive(), fleet.list_archive("sat-02")
+    assert fleet.run_json("archive-1", "prune", "--keep", 1)["files"] == []
 
-    output = fleet.start_script(PRINT_RESTORED, node="sat-03").wait(expected_status=1)
-    assert re.search("sat-01/run/00000001/step-1, .*sat-02/run/00000001/step-2.*--restore-from", output)
-    job = fleet.start_script(PRINT_RESTORED, "--restore-from=sat-03", node="sat-03")
-    assert "no checkpoint in sat-03/run" in job.wait(expected_status=1)
-    assert restore_weights(fleet, "--restore-from=sat-02", node="sat-03") == "step-2"
-    # The job returns to a satellite that has an older history.
-    assert restore_weights(fleet, "--restore-from=sat-02") == "step-2"
+    for node in "sat-01", "sat-03":
+        output = fleet.start_script(PRINT_RESTORED, node=node).wait(expected_status=1)
+        assert "cannot tell or deliver groups/run/latest" in output
+    fleet.run_command("archive-1", "rm", "groups/run/9")
+    assert [restore_weights(fleet, node=node) for node in ("sat-01", "sat-03")] == ["step-2"] * 2
 
 
-@pytest.mark.parametrize("source_node", ["sat-01", "none"])
-def test_restart_with_the_same_source_keeps_the_progress(fleet, source_node):
-    save_checkpoints(fleet, "step-1")
-    fleet.list_archive()
-    option = f"--restore-from={source_node}"
-    assert restore_weights(fleet, option, node="sat-02") == ("None" if source_node == "none" else "step-1")
+@pytest.mark.parametrize("source", ["objects/sat-01/other/latest", "groups/other/7", "none"])
+def test_restart_with_the_same_source_keeps_the_progress(fleet, tmp_path, source):
+    (tmp_path / "step-7").mkdir()
+    (tmp_path / "step-7" / "weights").write_text("step-7")
+    option = f"--restore-from={source}"
+    if source != "none":
+        job = fleet.start_script(PRINT_RESTORED, option, node="sat-02")
+        assert "has no such checkpoint" in job.wait(expected_status=1)
+    member = ["--group=other", "--step=7", "--attempt=3"]
+    fleet.run_command("sat-01", "push", tmp_path / "step-7", "--stream=other", *member, "--wait")
+    assert restore_weights(fleet, option, node="sat-02") == ("None" if source == "none" else "step-7")
     save_checkpoints(fleet, "step-2", node="sat-02")
     assert restore_weights(fleet, option, node="sat-02") == "step-2"
 

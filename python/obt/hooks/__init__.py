@@ -10,6 +10,7 @@ from . import dcp, huggingface, lightning
 
 _PATCHES: dict[str, Callable[[Any], None]] = {
     "torch.distributed.checkpoint.state_dict_saver": dcp.patch_saver,
+    "torch.distributed.checkpoint._async_process_executor": dcp.patch_writer_process,
     "transformers.trainer": huggingface.patch_trainer,
     "transformers.trainer_jit_checkpoint": huggingface.patch_sigterm_checkpoint,
     "lightning.fabric.fabric": lightning.patch_fabric,

@@ -1,27 +1,32 @@
 """PyTorch Distributed Checkpoint. Every save ends in _save_state_dict(), in some thread or process."""
 
+import functools
 import importlib
 import os
+import threading
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
 
 from ..client import ObtError
+from ..deferred_saves import begin_part
 from ..files import to_local_path
 from ..ranks import Ranks, get_world_size
-from ..saves import Save, commit_on_success, is_inside_open_save
+from ..saves import enclose_saves, is_inside_open_save, report_exit_during_save
 from .patching import Arguments, Original, wrap_function
 
-# The directories that an asynchronous save is writing as part of an enclosing save.
-_enclosed_paths: list[Path] = []
+# The directories that async_save() is writing, each with the id of the thread that has called it.
+_asynchronous_saves: list[tuple[Path, int]] = []
 
 
 def patch_saver(module: Any) -> None:
-    wrap_function(
-        module, "_save_state_dict", ["storage_writer", "process_group", "no_dist"], _save_state_dict
-    )
-    wrap_function(
-        module, "async_save", ["checkpoint_id", "storage_writer", "process_group"], _save_asynchronously
-    )
+    parameters = ["state_dict", "storage_writer", "process_group"]
+    wrap_function(module, "_save_state_dict", [*parameters, "no_dist"], _save_state_dict)
+    wrap_function(module, "async_save", [*parameters, "checkpoint_id"], _save_asynchronously)
+
+
+def patch_writer_process(module: Any) -> None:
+    wrap_function(module, "_AsyncCheckpointProcess._execute_save", [], _write_for_parent_process)
 
 
 def _get_directory(writer: Any, checkpoint_id: object = None) -> Path:
@@ -46,29 +51,64 @@ def _require_all_ranks(path: Path, arguments: Arguments) -> Ranks:
     return ranks
 
 
+def _write_for_parent_process(original: Original, arguments: Arguments) -> Any:
+    with enclose_saves(Path("/")):
+        return original()
+
+
 def _save_state_dict(original: Original, arguments: Arguments) -> Any:
     path = _get_directory(arguments["storage_writer"])
-    if path in _enclosed_paths or is_inside_open_save(path):
+    is_background_write = any(
+        path == saved_path and caller != threading.get_ident()
+        for saved_path, caller in list(_asynchronous_saves)
+    )
+    if is_background_write or is_inside_open_save(path):
         return original()
-    with commit_on_success(Save(path, _require_all_ranks(path, arguments))):
-        return original()
+    save, write = begin_part(path, arguments["state_dict"], _require_all_ranks(path, arguments))
+    try:
+        with report_exit_during_save(path):
+            metadata = original()
+        write.set_result(None)
+        return metadata
+    except BaseException as error:
+        write.set_exception(error)
+        raise
+    finally:
+        save.end_part()
 
 
 def _save_asynchronously(original: Original, arguments: Arguments) -> Any:
-    """An enclosing save commits when it returns, so an asynchronous save inside it must end first."""
     path = _get_directory(arguments["storage_writer"], arguments["checkpoint_id"])
-    if not is_inside_open_save(path):
-        _require_all_ranks(path, arguments)  # In the writer's process, the group is the whole world.
-        return original()
-    changes = {}
-    if "async_checkpointer_type" in arguments:  # Another process would not see _enclosed_paths.
-        saver = importlib.import_module("torch.distributed.checkpoint.state_dict_saver")
-        changes["async_checkpointer_type"] = saver.AsyncCheckpointerType.THREAD
-    _enclosed_paths.append(path)
+    if is_inside_open_save(path):
+        # An enclosing save commits when it returns, so this one must end first.
+        if "async_checkpointer_type" in arguments:  # A process would gain nothing then.
+            saver = importlib.import_module("torch.distributed.checkpoint.state_dict_saver")
+            original = functools.partial(original, async_checkpointer_type=saver.AsyncCheckpointerType.THREAD)
+        write: Future[Any] = Future()
+        response = _start_write(original, path, write)
+        write.result()
+        return response
+    save, write = begin_part(path, arguments["state_dict"], _require_all_ranks(path, arguments))
     try:
-        response = original(**changes)
-        future = response.upload_completion if hasattr(response, "upload_completion") else response
-        future.result()
+        return _start_write(original, path, write)
     finally:
-        _enclosed_paths.remove(path)
+        save.end_part()
+
+
+def _start_write(original: Original, path: Path, write: Future[Any]) -> Any:
+    """Calls async_save(), and gives `write` its outcome."""
+    entry = (path, threading.get_ident())
+    _asynchronous_saves.append(entry)
+
+    def complete_write(error: BaseException | None) -> None:
+        _asynchronous_saves.remove(entry)
+        write.set_exception(error) if error else write.set_result(None)
+
+    try:
+        response = original()
+    except BaseException as error:
+        complete_write(error)
+        raise
+    future: Any = getattr(response, "upload_completion", response)
+    future.add_done_callback(lambda _: complete_write(future.exception()))
     return response

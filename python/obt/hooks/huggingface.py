@@ -7,7 +7,14 @@ from typing import Any
 
 from ..client import ObtError
 from ..committer import start_commit
-from ..files import detach_files, find_written_files, list_files, list_open_output_files, to_local_path
+from ..files import (
+    detach_files,
+    find_written_files,
+    get_top_name,
+    list_files,
+    list_open_output_files,
+    to_local_path,
+)
 from ..ranks import Ranks, get_distributed
 from ..saves import Save, commit_on_success, enclose_saves, is_inside_open_save, wait_for_previous_save
 from ..settings import get_settings
@@ -116,7 +123,7 @@ def _commit_written_children(path: Path) -> Iterator[None]:
     files = list_files(path, follows_links=False)
     outbox = Path(get_settings().outbox)
     children = {
-        name.partition("/")[0]
+        get_top_name(name)
         for name in find_written_files(files_before, files)
         if (path / name).resolve() not in log_paths
     }
@@ -128,4 +135,4 @@ def _commit_written_children(path: Path) -> Iterator[None]:
     )
     if members:
         # Jobs often overwrite some of these files next, with tokenizer.save_pretrained().
-        start_commit(path, files, "copy", is_weights_only=True, members=members)
+        start_commit(path, files, None, "copy", is_weights_only=True, members=members)

@@ -55,7 +55,8 @@ def _create_save(owner: Any, path: Any, is_weights_only: bool = False) -> Save |
     ranks = Ranks(is_distributed=owner.world_size > 1)
     path = ranks.gather_values(path)[0]  # Each strategy uses the path of rank 0.
     should_commit = not _is_repeating_step and not Path(path).name.startswith(_TEMPORARY_PREFIXES)
-    return Save(path, ranks, is_weights_only=is_weights_only, should_commit=should_commit)
+    job_step = getattr(owner, "global_step", None)
+    return Save(path, ranks, job_step=job_step, is_weights_only=is_weights_only, should_commit=should_commit)
 
 
 def _save_checkpoint(original: Original, arguments: Arguments) -> Any:

@@ -25,13 +25,11 @@ def print_error(case):
         print(f"\nERROR {case} rank={rank}: {error}\n", end="")
 
 
-# Each rank's disk is a directory of its own.
+# The ranks share an outbox, but save to different directories.
 Path(f"disk{rank}").mkdir()
 with contextlib.chdir(f"disk{rank}"):
-    with print_error("separate_disks"):
-        dcp.save(state, checkpoint_id="step-1")
-    with print_error("separate_disks_async"):
-        dcp.async_save(state, checkpoint_id="step-2").result()
+    dcp.save(state, checkpoint_id="step-1")
+    dcp.async_save(state, checkpoint_id="step-2").result()
     with print_error("separate_disks_nested"), obt.checkpoint("step-3"):
         dcp.save(state, checkpoint_id="step-3/model")
 with print_error("one_rank"):

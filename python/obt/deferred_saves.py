@@ -1,0 +1,206 @@
+"""Commits DCP saves once the job has moved on, because a checkpoint can have further saves and files."""
+
+import contextlib
+import os
+import re
+import sys
+import threading
+from collections.abc import Collection
+from concurrent import futures
+from pathlib import Path
+from typing import Any
+
+from . import saves
+from .client import ObtError, print_message
+from .committer import log_failed_commit
+from .files import FileVersion, list_children, list_open_output_files
+from .history import parse_step_number
+from .ranks import Ranks, StoreRanks, has_job_crashed
+from .saves import Save
+
+# The name of a directory that is one checkpoint, such as step-500 or epoch=1-step=500.tmp.
+_STEP_DIRECTORY_PATTERN = re.compile(
+    r"(tmp[-_])?((global_?step|step|iter|iteration|epoch|checkpoint|ckpt)[-_=.]?\d+[-_.]?)+(tmp)?",
+    re.IGNORECASE,
+)
+_EXIT_POLL_INTERVAL_S = 0.05
+
+
+def _find_checkpoint_path(path: Path) -> Path:
+    """step-5/model is a part of step-5."""
+    is_part = parse_step_number(path.name) is None and _STEP_DIRECTORY_PATTERN.fullmatch(path.parent.name)
+    return path.parent if is_part and not Path.cwd().is_relative_to(path.parent) else path
+
+
+class DeferredSave(Save):
+    """One checkpoint. It ends with the job's next optimizer step, its next checkpoint, or its exit.
+
+    Each rank then finishes it in a background thread, so ranks may end it at different times.
+    """
+
+    def __init__(self, path: Path, ranks: Ranks) -> None:
+        super().__init__(_find_checkpoint_path(path), ranks)
+        self._job_ranks = ranks
+        self._part_paths: list[Path] = []
+        self._state_keys: set[object] = set()
+        self._writes: list[futures.Future[Any]] = []
+        self._has_trained = False
+        self._is_ended = threading.Event()
+        self._siblings_before: dict[str, FileVersion] = {}
+        self._has_common_parent = False
+        self._descriptor: int | None = None
+        # Python joins it before the exit handlers, and also in a worker of multiprocessing.
+        self._thread = threading.Thread(target=self._finish_after_end, name="obt-commit", daemon=False)
+
+    def begin(self) -> None:
+        super().begin()
+        self._siblings_before = list_children(self.path.parent)
+        self._ranks = StoreRanks.create(self._job_ranks)
+
+    def includes_part(self, path: Path, state_keys: Collection[object]) -> bool:
+        """Whether a save continues this checkpoint, and neither repeats it nor saves a later state."""
+        if self._has_trained or self._is_ended.is_set() or path in self._part_paths:
+            return False
+        if not self._has_common_parent and _find_checkpoint_path(path).is_relative_to(self.path):
+            return True
+        return parse_step_number(path.name) == self.job_step and self._state_keys.isdisjoint(state_keys)
+
+    def begin_part(self, path: Path, state_keys: Collection[object]) -> futures.Future[Any]:
+        """The caller completes the future once the part is written."""
+        write: futures.Future[Any] = futures.Future()
+        self._writes.append(write)
+        try:
+            if self._part_paths and (self._has_common_parent or not path.is_relative_to(self.path)):
+                self._job_ranks.run_step(lambda: self._include_sibling(path))
+        except BaseException as error:
+            write.set_exception(error)
+            raise
+        self._part_paths.append(path)
+        self._state_keys.update(state_keys)
+        write.add_done_callback(lambda _: self._open_descriptor())
+        return write
+
+    def end_part(self) -> None:
+        if not threading.main_thread().is_alive():  # An exit handler can start no thread.
+            self.end()
+            if self._thread.ident:
+                self.wait_until_committed()
+            else:
+                self._finish_after_end()
+        elif not self._thread.ident:
+            self._thread.start()
+
+    def handle_optimizer_step(self) -> None:
+        self._has_trained = True
+        if all(write.done() for write in self._writes):
+            self.end()
+
+    def end(self) -> None:
+        self._is_ended.set()
+
+    def wait_until_written(self) -> None:
+        futures.wait(self._writes)
+
+    def wait_until_committed(self) -> None:
+        if self._thread.is_alive():
+            self._thread.join()
+
+    def _include_sibling(self, path: Path) -> None:
+        parent = self.path if self._has_common_parent else self.path.parent
+        if path.parent != parent and path != parent:
+            raise ObtError(
+                f"{path} and {self._part_paths[0]} have different parts of one step's state, so they are "
+                "one checkpoint; save them into one directory"
+            )
+        if not self._has_common_parent:
+            self._files_before = {f"{self.path.name}/{name}": old for name, old in self._files_before.items()}
+            self._child_names = {self.path.name}
+            self.path, self._has_common_parent = parent, True
+            self._close_descriptor()
+        files = self._prepare_path(path)
+        prefix = "" if path == parent else f"{path.name}/"
+        self._files_before = {
+            prefix + name: version
+            for name, version in files.items()
+            if not any((path / name).is_relative_to(part) for part in self._part_paths)
+        } | self._files_before
+        self._child_names = self._child_names | {path.name} if prefix and self._child_names else set()
+
+    def _finish_after_end(self) -> None:
+        while not self._is_ended.wait(_EXIT_POLL_INTERVAL_S) and threading.main_thread().is_alive():
+            pass
+        # The exception may have interrupted the writing of a further file.
+        is_interrupted = not self._is_ended.is_set() and has_job_crashed()
+        self.end()
+        self.wait_until_written()
+        try:
+            with contextlib.closing(self._ranks):
+                is_whole = not is_interrupted and not any(write.exception() for write in self._writes)
+                if all(self._ranks.gather_values(is_whole)):
+                    self._locate_files()
+                    self.finish()
+                elif self._is_leader():
+                    print_message(f"{self.path} is not committed: an exception has interrupted that save")
+        except (ObtError, OSError, RuntimeError) as error:  # torch raises the last for a lost connection.
+            if self._is_leader():
+                log_failed_commit(ObtError(f"{self.path} is not committed: {error}"))
+        finally:
+            self._close_descriptor()
+
+    def _locate_files(self) -> None:
+        """The job may have renamed the checkpoint, or have written files beside its parts."""
+        if self._descriptor is not None:
+            current_path = Path(os.readlink(f"/proc/self/fd/{self._descriptor}"))
+            if current_path != self.path.resolve() and current_path.exists():
+                self.path = current_path
+        if self._child_names:
+            log_paths = list_open_output_files()
+            self._child_names |= {
+                name
+                for name, version in list_children(self.path).items()
+                if version != self._siblings_before.get(name)
+                and not name.startswith(".")
+                and (self.path / name).is_file()
+                and (self.path / name).resolve() not in log_paths
+            }
+
+    def _are_saved_files(self, unwritten_names: set[str]) -> bool:
+        """The next save detaches a file beside the parts too late, or never."""
+        has_only_parts = self._child_names <= {path.name for path in self._part_paths}
+        return has_only_parts and not unwritten_names
+
+    def _open_descriptor(self) -> None:
+        with contextlib.suppress(OSError):  # This rank has written nothing to its disk.
+            if self._descriptor is None and not self._is_ended.is_set():
+                self._descriptor = os.open(self.path, os.O_PATH)
+
+    def _close_descriptor(self) -> None:
+        if self._descriptor is not None:
+            os.close(self._descriptor)
+        self._descriptor = None
+
+
+_has_optimizer_hook = False
+
+
+def _handle_optimizer_step(*_: object) -> None:
+    if saves.deferred_save:
+        saves.deferred_save.handle_optimizer_step()
+
+
+def begin_part(
+    path: Path, state_keys: Collection[object], ranks: Ranks
+) -> tuple[DeferredSave, futures.Future[Any]]:
+    """Every rank calls this before it writes `path`, and end_part() afterwards."""
+    global _has_optimizer_hook
+    if not _has_optimizer_hook:
+        sys.modules["torch.optim.optimizer"].register_optimizer_step_pre_hook(_handle_optimizer_step)
+        _has_optimizer_hook = True
+    save = saves.deferred_save
+    if save:
+        save.wait_until_written()  # Its writer may use the process group.
+    if not all(ranks.gather_values(bool(save and save.includes_part(path, state_keys)))) or not save:
+        save = DeferredSave(path, ranks)
+        save.begin()
+        saves.deferred_save = save
+    return save, save.begin_part(path, state_keys)

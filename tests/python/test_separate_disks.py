@@ -1,0 +1,128 @@
+"""Jobs that span satellites. Each rank has its own node, outbox and working directory."""
+
+import os
+import re
+import shutil
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from job_support import FRAMEWORK_PYTHON, JOBS, Fleet, requires_frameworks
+from lab_support import REPOSITORY, find_free_port, wait_until
+from tutorial_support import TUTORIAL, check_script_output, extract_script
+
+pytestmark = requires_frameworks
+
+QUOTA_BYTES = 5_000_000
+SHARD_BYTES, SHARD_COUNT = 512_000, 48
+
+
+@pytest.fixture
+def large_fleet(tmp_path):
+    """Four satellites and a standby."""
+    satellites = [f"sat-0{number}" for number in range(1, 6)]
+    started_fleet = Fleet(tmp_path, satellites, f"storage_bytes = {QUOTA_BYTES}")
+    yield started_fleet
+    started_fleet.stop_processes()
+
+
+def start_job(fleet, nodes, *arguments, stream="run7"):
+    variables = {"WORLD_SIZE": len(nodes), "MASTER_PORT": find_free_port()}
+    command = [FRAMEWORK_PYTHON, "-m", "obt", "--stream", stream, *arguments]
+    return [
+        fleet.start_program(*command, node=node, RANK=rank, **variables) for rank, node in enumerate(nodes)
+    ]
+
+
+def list_steps(fleet, group="run7"):
+    steps = fleet.run_json("archive-1", "ls", f"groups/{group}")["steps"]
+    return [(step["attempt"], step["step"], step["awaited_ranks"]) for step in steps]
+
+
+def wait_for_weights(ranks):
+    (weights,) = {re.search(r"^weights (\w+)", rank.wait(), re.MULTILINE)[1] for rank in ranks}
+    return weights
+
+
+def test_fsdp_job_loses_a_satellite_in_mid_save_and_resumes_on_a_standby(large_fleet, tmp_path):
+    fleet, nodes = large_fleet, ["sat-01", "sat-02", "sat-03", "sat-04"]
+    script = tmp_path / "train.py"
+    script.write_text(re.search(r"cat > train.py <<'END'\n(.*?)END\n", TUTORIAL, re.DOTALL)[1])
+    assert sum("obt" in line for line in script.read_text().splitlines()) <= 5
+    assert SHARD_BYTES * SHARD_COUNT > QUOTA_BYTES * len(nodes)
+    (tmp_path / "corpus").mkdir()
+    for index in range(SHARD_COUNT):
+        (tmp_path / "corpus" / f"shard-{index}").write_bytes(os.urandom(SHARD_BYTES))
+    fleet.run_command("archive-1", "put", tmp_path / "corpus", "run7-corpus", "--each")
+    expected_weights = wait_for_weights(start_job(fleet, nodes, script, stream="reference"))
+    for node in nodes:
+        for path in fleet.get_job_directory(node).glob("step-*"):
+            shutil.rmtree(path)
+
+    is_finished = threading.Event()
+
+    def prune_repeatedly():
+        while not is_finished.wait(0.1):
+            for selector in "groups/run7", "sat-01/run7", "sat-03":
+                fleet.run_command("archive-1", "prune", selector, "--keep", 1)
+
+    with ThreadPoolExecutor() as executor:
+        pruning = executor.submit(prune_repeatedly)
+        try:
+            ranks = start_job(fleet, nodes, JOBS / "satellite_loss.py", script)
+            wait_until(lambda: list_steps(fleet) == [(0, 20, [])], timeout_s=240)
+            (ranks[2].directory / "has-step-20").touch()
+            ranks[2].wait_for_output("SAVING")
+            fleet.kill_node("sat-03")
+            ranks[2].process.kill()
+            os.kill(int((ranks[2].directory / "drainer.pid").read_text()), signal.SIGKILL)
+            for rank in ranks:
+                rank.wait(expected_status=None)
+            shutil.rmtree(ranks[2].directory)
+            wait_until(lambda: list_steps(fleet) == [(0, 20, []), (0, 30, [2])])
+
+            ranks = start_job(fleet, ["sat-01", "sat-02", "sat-05", "sat-04"], script)
+
+            assert wait_for_weights(ranks) == expected_weights
+            for rank in ranks:
+                assert re.search("resuming from .*/step-20$", rank.read_output(), re.MULTILINE)
+            wait_until(lambda: list_steps(fleet) == [(1, 60, [])])
+        finally:
+            is_finished.set()
+    pruning.result()
+    fleet.run_command("archive-1", "get", "groups/run7/latest", tmp_path / "final")
+    paths = {str(path.relative_to(tmp_path / "final")) for path in (tmp_path / "final").glob("*/*/*")}
+    assert paths == {"0/step-60/.metadata", *(f"{rank}/step-60/__{rank}_0.distcp" for rank in range(4))}
+
+
+def test_tutorial_prints_what_it_shows(tmp_path):
+    variables = {"PYTHONPATH": REPOSITORY / "python", "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": 1}
+    check_script_output(extract_script(TUTORIAL), tmp_path, [FRAMEWORK_PYTHON.parent], **variables)
+
+
+def test_each_disk_gets_its_own_file_of_a_shared_name_and_pulls_only_what_it_lacks(fleet, tmp_path):
+    script = tmp_path / "job.py"
+    script.write_text(
+        "import obt, os, pathlib, torch.distributed as dist\n"
+        "dist.init_process_group('gloo')\n"
+        "rank = dist.get_rank()\n"
+        "if path := obt.restore():\n"
+        "    files = sorted(pathlib.Path(path).iterdir())\n"
+        "    print('RESTORED', [(file.name, file.read_text()) for file in files])\n"
+        "else:\n"
+        "    os.makedirs('last', exist_ok=True)\n"
+        "    pathlib.Path('last/rank1').write_text('stale')\n"
+        "    with obt.checkpoint('last'):\n"
+        "        for name in 'shard', f'rank{rank}':\n"
+        "            pathlib.Path('last', name).write_text(str(rank))\n"
+    )
+    for rank in start_job(fleet, ["sat-01", "sat-02"], "--keep-latest=1", "--restore-from=none", script):
+        assert "--keep-latest is refused" in rank.wait(expected_status=1)
+    for rank in start_job(fleet, ["sat-01", "sat-02"], script):
+        rank.wait()
+
+    for index, rank in enumerate(start_job(fleet, ["sat-03", "sat-02"], script)):
+        assert f"RESTORED {[('rank0', '0'), ('rank1', '1'), ('shard', str(index))]}" in rank.wait()
+    assert [file["group"]["rank"] for file in fleet.run_json("sat-02", "ls")["files"]] == [0]
+    assert "needs 2 disks again" in start_job(fleet, ["sat-01"], script)[0].wait(expected_status=1)
