@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "api/data_sets.h"
+#include "api/fleet_queries.h"
 #include "format/plan/crosslink_plan.h"
 #include "format/plan/plan_limits.h"
 #include "roles/gateway/pull/removed_node_restores.h"
@@ -31,7 +31,7 @@ std::uint64_t submit_plan(NodeRuntime& node, const SharedPlan& plan) {
 
 std::optional<TransferStatus> abandon_unlisted_restore(const ApiCall& call) {
   const TransferId id = parse_transfer_id(call.id_text);
-  if (call.node.get_self().role != Role::kArchive || call.node.get_catalog().read_status(id))
+  if (call.node.get_self().role != Role::kArchive || !find_transfers(call, {.ids = {id}}).transfers.empty())
     return std::nullopt;
   call.wait_until_caught_up();
   return abandon_restore_of_removed_node(*call.node.get_archive().get_object_store(),
@@ -58,8 +58,7 @@ HttpResponse abandon_transfer(const ApiCall& call) {
                          : engine.abandon_transfer(request, callbacks...);
   });
   if (!is_final(status.state)) {
-    std::vector statuses{
-        call.node.get_catalog().wait_for_outcome(id, kRemoteDecisionTimeout).value_or(status)};
+    std::vector statuses{wait_for_outcome(call, id, kRemoteDecisionTimeout).value_or(status)};
     call.node.get_catalog().remove_uncommitted_changes(statuses);
     if (!statuses.empty()) status = std::move(statuses.front());
   }

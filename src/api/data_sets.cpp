@@ -1,7 +1,5 @@
-#include "api/data_sets.h"
-
-#include <thread>
-
+// Submits the pulls of all shards below a prefix.
+#include "api/fleet_queries.h"
 #include "api/submission_steps.h"
 #include "archive/shards/shard_names.h"
 #include "archive/status/status_text.h"
@@ -12,8 +10,6 @@
 namespace obt {
 namespace {
 
-constexpr Duration kTicketTimeout = 30s;
-constexpr Duration kTicketCheckInterval = 20ms;
 constexpr std::size_t kMaximumDestinationCount = 256;
 
 // The pulls of one node, for one list.
@@ -21,56 +17,6 @@ struct DataSetReply {
   std::shared_ptr<DataSetRequest> request;
   std::variant<TransferStatus, Error> result;
 };
-
-// A pull moves from its data set to the catalog, so callers read the catalog afterwards.
-DataSetList list_pending_data_sets(const ApiCall& call) {
-  DataSetList data_sets;
-  if (call.node.get_self().role == Role::kArchive)
-    call.node.run_on_engine([&](Engine& engine) { data_sets = engine.list_data_sets(); });
-  return data_sets;
-}
-
-TransferStatus describe_shard_pull(const DataSet& data_set, std::uint64_t index, const ShardList& list,
-                                   const std::string& node_name) {
-  TransferStatus status = describe_waiting_pull(data_set, index, list.shards.at(index));
-  status.node_name = node_name;
-  return status;
-}
-
-std::optional<TransferStatus> find_pull(const ApiCall& call, const DataSetList& data_sets,
-                                        ShardListStore& lists, const TransferId& id) {
-  for (const auto& data_set : data_sets) {
-    const std::optional<std::uint64_t> index = find_shard_index(*data_set, id);
-    const auto list = index ? lists.find_list(data_set->list_digest) : nullptr;
-    if (!list) continue;
-    TransferStatus status =
-        describe_shard_pull(*data_set, *index, *list, call.get_name_lookup()(data_set->request.orbital_node));
-    if (status.id == id) return status;
-  }
-  return std::nullopt;
-}
-
-// Adds the data set's matches to `matches`, which keeps the highest ids, one more than the limit.
-void add_waiting_matches(const DataSet& data_set, const std::string& node_name, ShardListStore& lists,
-                         const CatalogQuery& query, std::map<TransferId, TransferStatus>& matches) {
-  CatalogQuery shared_query = query;  // Of the members that do not depend on the shard.
-  shared_query.file_name.clear();
-  shared_query.search.reset();
-  TransferStatus shared_status = describe_manifest(data_set.request);
-  shared_status.node_name = node_name;
-  shared_status.state = TransferState::kQueued;
-  const auto list =
-      matches_query(shared_status, shared_query) ? lists.find_list(data_set.list_digest) : nullptr;
-  if (!list) return;
-  for (const Range range : std::views::reverse(data_set.indices)) {
-    for (std::uint64_t index = range.end; index-- > range.begin;) {
-      TransferStatus status = describe_shard_pull(data_set, index, *list, node_name);
-      if (matches.size() > query.limit && status.id < matches.begin()->first) return;
-      if (matches_query(status, query)) matches.emplace(status.id, std::move(status));
-      if (matches.size() > query.limit && matches.size() - query.limit > 1) matches.erase(matches.begin());
-    }
-  }
-}
 
 std::vector<NodeId> parse_destinations(const ApiCall& call) {
   std::vector<NodeId> nodes;
@@ -109,20 +55,19 @@ std::vector<DataSetReply> submit_requests(const ApiCall& call, const DataSetRequ
 }
 
 void append_transfers(const ApiCall& call, const DataSetRequest& request, const ShardList& list,
-                      ShardListStore& lists, std::vector<TransferStatus>& transfers) {
-  const DataSetList data_sets = request.repeated_ids.empty() ? DataSetList() : list_pending_data_sets(call);
+                      std::vector<TransferStatus>& transfers) {
+  TransferLookup lookup;
+  for (const auto& [index, id] : request.repeated_ids) lookup.ids.push_back(id);
+  TransferSearch search = find_transfers(call, lookup);
   const std::string node_name = call.get_name_lookup()(request.data_set.request.orbital_node);
-  const Catalog& catalog = call.node.get_catalog();
   for (std::uint64_t index = 0; index < list.shards.size(); ++index) {
-    std::optional<TransferStatus> status;
     if (request.data_set.indices.contains_range({index, index + 1})) {
-      status = describe_shard_pull(request.data_set, index, list, node_name);
-      status = catalog.find_status(status->id).value_or(*status);
-    } else if (const auto id = request.repeated_ids.find(index); id != request.repeated_ids.end()) {
-      status = catalog.read_status(id->second);
-      if (!status) status = find_pull(call, data_sets, lists, id->second);
+      transfers.emplace_back(describe_waiting_pull(request.data_set, index, list.shards[index])).node_name =
+          node_name;
+    } else if (const auto id = request.repeated_ids.find(index);
+               id != request.repeated_ids.end() && search.transfers.contains(id->second)) {
+      transfers.push_back(search.transfers.at(id->second).status);
     }
-    if (status) transfers.push_back(*std::move(status));
   }
 }
 
@@ -149,52 +94,6 @@ HttpResponse pull_prefix_in_orbit(const ApiCall& call, const Submission& submiss
 }
 
 }  // namespace
-
-std::optional<TransferStatus> find_waiting_pull(const ApiCall& call, const TransferId& id) {
-  const DataSetList data_sets = list_pending_data_sets(call);
-  if (data_sets.empty()) return std::nullopt;
-  ShardListStore lists(*call.node.get_archive().get_object_store());
-  return find_pull(call, data_sets, lists, id);
-}
-
-StatusPage list_all_statuses(const ApiCall& call, const CatalogQuery& query, std::string store_error) {
-  DataSetList data_sets = list_pending_data_sets(call);
-  StatusPage page{call.node.get_catalog().list_statuses(query)};
-  if (data_sets.empty()) return page;
-  std::map<TransferId, TransferStatus> matches;
-  for (TransferStatus& status : page.statuses) matches.emplace(status.id, std::move(status));
-  std::ranges::sort(data_sets, std::greater(), [](const auto& data_set) { return data_set->request.id; });
-  ShardListStore lists(*call.node.get_archive().get_object_store());
-  for (const auto& data_set : data_sets) {
-    const bool is_page_full =
-        matches.size() > query.limit && data_set->request.id.creation_ms < matches.begin()->first.creation_ms;
-    if (is_page_full || !store_error.empty()) break;
-    try {
-      add_waiting_matches(*data_set, call.get_name_lookup()(data_set->request.orbital_node), lists, query,
-                          matches);
-    } catch (const Error& error) {
-      store_error = error.what();
-    }
-  }
-  if (!store_error.empty())
-    page.warning = "the pulls of data sets that have no ticket yet are not listed: " + store_error;
-  page.is_truncated |= matches.size() > query.limit;
-  if (matches.size() > query.limit) matches.erase(matches.begin());
-  page.statuses.clear();
-  std::ranges::move(std::views::values(matches), std::back_inserter(page.statuses));
-  return page;
-}
-
-void wait_for_ticket(const ApiCall& call, const TransferId& id) {
-  if (call.node.get_catalog().read_status(id) || !find_waiting_pull(call, id)) return;
-  call.node.run_on_engine([&](Engine& engine) { engine.request_ticket(id); });
-  for (Duration elapsed = 0s; !call.node.get_catalog().read_status(id); elapsed += kTicketCheckInterval) {
-    if (elapsed >= kTicketTimeout)
-      throw Error(ErrorCode::kUnavailable,
-                  "the store has not yet recorded the ticket of pull {}; repeat the command", to_string(id));
-    std::this_thread::sleep_for(kTicketCheckInterval);
-  }
-}
 
 HttpResponse pull_data_set(const ApiCall& call) {
   DataSetRequest request{read_submission(call, call.query, Direction::kPull)};
@@ -253,7 +152,7 @@ HttpResponse pull_data_set(const ApiCall& call) {
       } else {
         nodes.push_back(node);
         accepted_counts[node] += list.shards.size();
-        if (lists_transfers) append_transfers(call, *replies[index].request, list, lists, transfers[node]);
+        if (lists_transfers) append_transfers(call, *replies[index].request, list, transfers[node]);
       }
     }
   }

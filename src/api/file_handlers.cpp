@@ -1,7 +1,8 @@
 // Requests for published files: pushes on an archive node, the inbox on an orbital node.
 #include <future>
+#include <thread>
 
-#include "api/handlers.h"
+#include "api/fleet_queries.h"
 #include "archive/backup/transfer_state_copy.h"
 #include "archive/files/catalog_indexer.h"
 #include "archive/publication/base_store.h"
@@ -183,6 +184,25 @@ HttpResponse make_file_listing(const ApiCall& call, JsonWriter document, std::ve
       });
 }
 
+// A new gateway takes minutes to index a large archive.
+std::optional<HttpResponse> list_files_during_indexing(const ApiCall& call) {
+  if (call.node.get_self().role != Role::kArchive || call.query.contains("node") ||
+      call.query.contains("sequence") || parse_listed_state(call) == ListedState::kReappeared)
+    return std::nullopt;
+  constexpr Duration kRetryInterval = 200ms;  // Its contacts may have yet to open.
+  for (int attempt = 0; attempt < 10; ++attempt, std::this_thread::sleep_for(kRetryInterval)) {
+    if (const NodeSnapshot snapshot = call.get_snapshot();
+        snapshot.lists_all_files || !snapshot.store_error.empty())
+      break;
+    std::optional<StatusPage> page = list_files_of_other_gateways(call, parse_file_query(call));
+    if (!page) continue;
+    JsonWriter document = ApiCall::describe_paging(*page);
+    document.add_field("absent_count", page->absent_count);
+    return make_file_listing(call, std::move(document), std::move(page->statuses));
+  }
+  return std::nullopt;
+}
+
 HttpResponse list_files_with_retries(const ApiCall& call, int attempt_count) {
   const Catalog& catalog = call.node.get_catalog();
   const std::uint64_t rebuild_count = catalog.get_rebuild_count();
@@ -243,7 +263,10 @@ void record_inbox_deletions(const ApiCall& call, std::span<const TransferStatus>
 
 }  // namespace
 
-HttpResponse list_files(const ApiCall& call) { return list_files_with_retries(call, /*attempt_count=*/2); }
+HttpResponse list_files(const ApiCall& call) {
+  if (std::optional<HttpResponse> response = list_files_during_indexing(call)) return *std::move(response);
+  return list_files_with_retries(call, /*attempt_count=*/2);
+}
 
 HttpResponse download_content(const ApiCall& call) {
   const TransferStatus status = call.get_transfer();

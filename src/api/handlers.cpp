@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "api/data_sets.h"
+#include "api/fleet_queries.h"
 #include "archive/recovery/archive_identity.h"
 #include "format/content/chunk_pipeline.h"
 
@@ -13,8 +13,9 @@ constexpr unsigned kPreconditionFailed = 412;
 constexpr unsigned kRangeNotSatisfiable = 416;
 constexpr Duration kCatchUpTimeout = 20s;
 constexpr Duration kCatchUpCheckInterval = 20ms;
-// An archive node learns of a transfer from a node in contact, or from another gateway, within this time.
+// An archive node learns of a transfer from a node in contact within this time.
 constexpr Duration kPropagationTimeout = 1s;
+constexpr Duration kLookupInterval = 50ms;
 
 // The files of a node outlive its entry in the cluster file.
 std::string resolve_node_name(const NodeRuntime& node, const std::string& name) {
@@ -78,16 +79,18 @@ NodeId ApiCall::get_node_parameter() const {
 
 TransferStatus ApiCall::get_transfer() const {
   const TransferId id = parse_transfer_id(id_text);
-  if (!node.get_catalog().read_status(id)) wait_until_caught_up();
+  TransferSearch search = find_transfers(*this, {.ids = {id}});
+  if (search.transfers.empty()) wait_until_caught_up();
   const bool is_archive = node.get_self().role == Role::kArchive;
-  for (Duration elapsed = 0s;; elapsed += kCatchUpCheckInterval) {
-    if (auto status = node.get_catalog().read_status(id)) return *std::move(status);
-    if (auto status = find_waiting_pull(*this, id)) return *std::move(status);
-    if (!is_archive || elapsed >= kPropagationTimeout) break;
-    std::this_thread::sleep_for(kCatchUpCheckInterval);
+  for (const auto start_time = std::chrono::steady_clock::now(); search.transfers.empty();) {
+    if (is_archive) std::this_thread::sleep_for(kLookupInterval);
+    search = find_transfers(*this, {.ids = {id}});
+    const Duration timeout = search.warning.empty() ? kPropagationTimeout : kCatchUpTimeout;
+    if (!is_archive || std::chrono::steady_clock::now() - start_time >= timeout) break;
   }
-  throw Error(ErrorCode::kNotFound, "node {} has no record of transfer {}{}", node.get_self().name, id_text,
-              is_archive ? "; the ground learns of a new transfer in its node's next contact" : "");
+  if (!search.transfers.empty()) return std::move(search.transfers.begin()->second.status);
+  if (is_archive) throw search.explain_absence(id, node.get_self().name);
+  throw Error(ErrorCode::kNotFound, "node {} has no record of transfer {}", node.get_self().name, id_text);
 }
 
 CatalogQuery ApiCall::get_page_query() const {

@@ -1,7 +1,7 @@
 // Requests of monitoring systems and of the dashboard.
 #include <ranges>
 
-#include "api/handlers.h"
+#include "api/fleet_queries.h"
 #include "api/node_json.h"
 #include "api/pass_json.h"
 #include "api/prometheus_metrics.h"
@@ -71,7 +71,7 @@ FleetView collect_fleet_view(const ApiCall& call) {
 }
 
 Overview collect_overview(const ApiCall& call) {
-  Overview overview = build_overview(collect_fleet_view(call), call.node.get_catalog());
+  Overview overview = collect_fleet_overview(call);
   if (call.token.is_restricted()) overview.problems.erase_details();
   return overview;
 }
@@ -94,7 +94,7 @@ std::optional<CatalogSearch> parse_search(const ApiCall& call) {
 
 // The response is 200 whenever the loop runs, because a restart would resolve none of the problems.
 HttpResponse check_health(const ApiCall& call) {
-  const Overview overview = collect_overview(call);
+  const Overview overview = collect_local_overview(call);
   const NodeConfig& self = call.node.get_self();
   bool is_critical = false;
   Json problems = Json::array();
@@ -113,7 +113,7 @@ HttpResponse check_health(const ApiCall& call) {
 
 // An API serves TLS if its network is not trusted. Only a token for all streams then sees their names.
 HttpResponse show_metrics(const ApiCall& call) {
-  Overview overview = build_overview(collect_fleet_view(call), call.node.get_catalog());
+  Overview overview = collect_fleet_overview(call);
   if (call.node.get_self().serves_tls() && (call.token.name.empty() || call.token.is_restricted()))
     overview.problems.erase_details();
   return {.content_type = "text/plain; version=0.0.4",
@@ -146,6 +146,7 @@ HttpResponse show_overview(const ApiCall& call) {
        {"time", snapshot.time},
        {"counts", describe_state_counts(overview.counts)},
        {"deleted_count", overview.counts.deleted_count},
+       {"warning", overview.warning.empty() ? Json() : Json(overview.warning)},
        {"is_token_restricted", call.token.is_restricted()},
        {"single_copy_bytes", overview.single_copy_bytes},
        {"problems", describe_problems(overview.problems, overview.get_node_name)},

@@ -33,7 +33,6 @@ constexpr std::pair<std::string_view, std::string_view> kSymptoms[] = {
     {kDegradedPass.name, "transmitter_inhibited"},
 };
 
-constexpr std::size_t kMaximumRefusalCount = 200;
 constexpr Duration kMaximumPlanWarningTime = 24h;
 constexpr int kPlanDurationPerWarningTime =
     4;  // A daily plan must not warn from the moment that it is loaded.
@@ -87,19 +86,7 @@ void find_transfer_problems(Overview& overview, const PendingDigest& digest) {
   }
 }
 
-void find_recent_refusals(Overview& overview, const Catalog& catalog) {
-  if (overview.counts.by_state[TransferState::kRefused] == 0) return;
-  const CatalogPage page =
-      catalog.list_statuses({.states = {TransferState::kRefused}, .limit = kMaximumRefusalCount});
-  std::vector<TransferStatus> refusals(page.statuses.rbegin(), page.statuses.rend());
-  for (const auto& [node, role] : overview.roles) {
-    if (!page.is_truncated || role != Role::kOrbital ||
-        std::ranges::count(refusals, node, &TransferStatus::orbital_node) > 0)
-      continue;
-    const CatalogQuery query{
-        .node_name = overview.get_node_name(node), .states = {TransferState::kRefused}, .limit = 1};
-    std::ranges::copy(catalog.list_statuses(query).statuses, std::back_inserter(refusals));
-  }
+void find_recent_refusals(Overview& overview, std::span<const TransferStatus> refusals) {
   for (const TransferStatus& status : refusals) {
     if (status.final_time < overview.snapshot.time - kRefusalWarningAge) continue;
     overview.problems.add_problem(kTransferRefused,
@@ -217,10 +204,10 @@ std::optional<WallTime> predict_full_time(const NodeSummary& node) {
   return node.update_time + from_seconds(seconds);
 }
 
-Overview build_overview(FleetView fleet, const Catalog& catalog) {
-  Overview overview{std::move(fleet), catalog.get_counts()};
-  find_recent_refusals(overview, catalog);
-  find_transfer_problems(overview, catalog.create_pending_digest(kMaximumProblemExampleCount));
+Overview build_overview(FleetView fleet, const TransferDigest& transfers) {
+  Overview overview{std::move(fleet), transfers.counts};
+  find_recent_refusals(overview, transfers.refusals);
+  find_transfer_problems(overview, transfers.pending);
   find_node_problems(overview);
   find_clock_problems(overview);
   find_plan_problems(overview);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/problem_list.h"
+#include "archive/status/transfer_digest.h"
 #include "roles/node/engine.h"
 
 namespace obt {
@@ -27,11 +28,11 @@ struct Overview : FleetView {
   std::uint64_t single_copy_bytes = 0;
   Duration oldest_single_copy_age{};
   ProblemList problems;
+  std::string warning;  // Why it omits the transfers of some nodes.
 };
 
 std::map<NodeId, Role> list_roles(const ClusterConfig& cluster);
 std::optional<WallTime> predict_full_time(const NodeSummary& node);  // nullopt unless it is within a year.
-// Its work does not depend on the number of transfers.
-Overview build_overview(FleetView fleet, const Catalog& catalog);
+Overview build_overview(FleetView fleet, const TransferDigest& transfers);
 
 }  // namespace obt

@@ -2,11 +2,12 @@
 #include <thread>
 
 #include "api/authorization.h"
-#include "api/handlers.h"
+#include "api/fleet_queries.h"
 #include "api/upload_permit.h"
+#include "archive/shards/shard_deletion.h"
 #include "archive/shards/shard_recompression.h"
 #include "format/manifest/restore_path.h"
-#include "roles/gateway/pull/shard_collector.h"
+#include "roles/gateway/pull/pull_usage.h"
 #include "roles/orbital/pull/shard_lister.h"
 
 namespace obt {
@@ -61,10 +62,19 @@ ShardEntry get_named_shard(const ApiCall& call, bool is_for_deletion = false) {
   throw Error(ErrorCode::kNotFound, "the archive has no shard '{}'", object);
 }
 
-ShardUsage read_shard_usage(const ApiCall& call) {
-  ShardUsageReader get_usage;
-  call.node.run_on_engine([&](Engine& engine) { get_usage = engine.create_shard_usage_reader(); });
-  return get_usage();
+// A new owner needs a moment to read its pull logs.
+PullUsage collect_pull_usage(const ApiCall& call) {
+  constexpr Duration kRetryInterval = 100ms;
+  for (const auto deadline = std::chrono::steady_clock::now() + 10s;;
+       std::this_thread::sleep_for(kRetryInterval)) {
+    try {
+      return run_fleet_query<PullUsage>(call, [](Engine& engine, const auto& callback) {
+        engine.get_pull_usage().collect_usage(callback);
+      });
+    } catch (const Error&) {
+      if (std::chrono::steady_clock::now() >= deadline) throw;
+    }
+  }
 }
 
 HttpResponse verify_shard(const ApiCall& call) {
@@ -150,8 +160,9 @@ bool delete_expired_shards(const ApiCall& call, const std::string& prefix, const
     }
   };
   shards = select_expired_shards(std::move(shards), rule);
-  const auto pulls = list_unresolved_pulls(call.node.get_catalog());
-  std::erase_if(shards, [&](const ShardEntry& shard) { return pulls.contains(shard.object); });
+  const PullUsage usage = collect_pull_usage(call);
+  std::erase_if(shards,
+                [&](const ShardEntry& shard) { return usage.unresolved_pulls.contains(shard.object); });
   for (std::size_t index = 0; index < shards.size(); index += kShardsPerDeletion) {
     if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
     const std::span batch =
@@ -159,7 +170,8 @@ bool delete_expired_shards(const ApiCall& call, const std::string& prefix, const
     try {
       if (deletion_time) {
         call.get_published_files().delete_shards(
-            {{batch.begin(), batch.end()}, deletion_time}, [&] { return read_shard_usage(call); },
+            {{batch.begin(), batch.end()}, deletion_time},
+            [&] { return read_shard_usage(get_store(call), usage, UsageScope::kCurrent); },
             confirm_kept_shards);
       }
     } catch (const KeptShardDeleted&) {
@@ -224,12 +236,14 @@ HttpResponse download_shard(const ApiCall& call) {
 HttpResponse delete_shard(const ApiCall& call) {
   const ShardEntry shard = get_named_shard(call, /*is_for_deletion=*/true);
   call.wait_until_caught_up();
-  if (const auto pulls = list_unresolved_pulls(call.node.get_catalog()); pulls.contains(shard.object)) {
+  const PullUsage usage = collect_pull_usage(call);
+  if (const auto& pulls = usage.unresolved_pulls; pulls.contains(shard.object)) {
     throw Error(ErrorCode::kAlreadyExists, "pull {} has yet to read shard '{}': wait for it, or abandon it",
                 to_string(pulls.at(shard.object)), shard.object);
   }
-  call.get_published_files().delete_shards({{shard}, std::chrono::system_clock::now()},
-                                           [&] { return read_shard_usage(call); });
+  call.get_published_files().delete_shards({{shard}, std::chrono::system_clock::now()}, [&] {
+    return read_shard_usage(get_store(call), usage, UsageScope::kCurrent);
+  });
   return make_json_response(describe_shard(shard));
 }
 

@@ -1,6 +1,6 @@
 // Requests that read the catalog.
 
-#include "api/data_sets.h"
+#include "api/fleet_queries.h"
 #include "api/node_json.h"
 #include "archive/status/status_text.h"
 #include "format/manifest/base_file.h"
@@ -29,8 +29,7 @@ std::optional<Pass> find_next_pass(const NodeSnapshot& snapshot, NodeId orbital_
   return std::nullopt;
 }
 
-// Adds what depends on the time of the request. A status may predate a pause of this process, or be mirrored
-// from a gateway that has stopped.
+// Adds what depends on the time of the request. A status may predate a pause of this process.
 JsonWriter describe_current_transfer(TransferStatus status, const FleetView& fleet, const ApiToken& token,
                                      CustodianDetail detail) {
   const NodeSnapshot& snapshot = fleet.snapshot;
@@ -107,7 +106,7 @@ void mark_vanished_file(const ApiCall& call, TransferStatus& status) {
 HttpResponse list_transfers(const ApiCall& call) {
   Overview overview = collect_overview(call);
   const CatalogQuery query = parse_transfer_query(call);
-  StatusPage page = list_all_statuses(call, query, overview.snapshot.store_error);
+  StatusPage page = list_all_statuses(call, query);
   call.node.get_catalog().remove_uncommitted_changes(page.statuses);
   std::erase_if(page.statuses, [&](const TransferStatus& status) {
     return !query.states.empty() && !query.states.contains(get_reported_state(status));
@@ -118,7 +117,8 @@ HttpResponse list_transfers(const ApiCall& call) {
   document.add_field("node", call.node.get_self().name);
   document.add_field("role", to_string(call.node.get_self().role));
   document.add_field("time", snapshot.time);
-  document.add_field("is_catching_up", snapshot.is_catching_up);
+  document.add_field("is_catching_up", snapshot.is_catching_up || page.is_catching_up);
+  if (page.warning.empty()) page.warning = overview.warning;
   if (!page.warning.empty()) document.add_field("warning", page.warning);
   document.add_field("plan_version", snapshot.plan->get_version());
   document.add_field("storage", Json{{"capacity_bytes", summary.capacity_bytes},
@@ -140,11 +140,9 @@ HttpResponse list_transfers(const ApiCall& call) {
 HttpResponse show_transfer(const ApiCall& call) {
   const TransferId id = parse_transfer_id(call.id_text);
   wait_while_connected(call, [&](Duration timeout) {
-    const auto status = call.node.get_catalog().wait_for_outcome(id, timeout);
-    if (status || timeout <= 0s) return !status || has_outcome(status->state);
-    if (!find_waiting_pull(call, id)) return !call.node.get_catalog().find_status(id);
-    std::this_thread::sleep_for(timeout);
-    return false;
+    if (timeout <= 0s) return true;
+    const auto status = wait_for_outcome(call, id, timeout);
+    return !status || has_outcome(status->state);
   });
   std::vector statuses{call.get_transfer()};
   call.node.get_catalog().remove_uncommitted_changes(statuses);
@@ -170,7 +168,13 @@ HttpResponse list_events(const ApiCall& call) {
   catalog.wait_until_durable();
   std::vector<CatalogEvent> events;
   wait_while_connected(call, [&](Duration timeout) {
-    events = catalog.wait_for_events(after_cursor, std::min(limit, kDefaultPageSize), timeout);
+    for (bool has_more = true; has_more && events.empty();) {
+      has_more = call.node.get_self().role == Role::kArchive && limit > 0 &&
+                 call.node.call_engine<bool>(
+                     [](Engine& engine, const auto& callback) { engine.import_pull_events(callback); });
+      events =
+          catalog.wait_for_events(after_cursor, std::min(limit, kDefaultPageSize), has_more ? 0s : timeout);
+    }
     return !events.empty() || limit == 0;
   });
   std::vector<JsonWriter> entries;

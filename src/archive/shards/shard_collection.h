@@ -22,6 +22,8 @@ class ShardCollection {
   bool has_retained_old_content() const;
 
   bool has_candidates() const { return !candidate_keys_.empty(); }
+  // Whether run_pass() would ask for the usage, unless it loads further retirements.
+  bool needs_usage() const { return is_scan_outdated_ || has_candidates() || !retained_digests_.empty(); }
   bool has_retirements() const { return !retirements_.empty(); }
   void load_retirements();
   void discard_candidates();

@@ -68,7 +68,7 @@ void Catalog::set_status(TransferStatus status, bool is_tentative) {
     recent_statuses_.add_status(std::move(status), /*is_amendment=*/false);
     return commit_records();
   }
-  ++pending_counts_.by_state[status.state];
+
   pending_index_.add_status(status);
   if (holds_idempotency_key(status)) pending_ids_by_idempotency_key_[status.idempotency_key] = status.id;
   const TransferId id = status.id;
@@ -95,11 +95,6 @@ void Catalog::record_inbox_deletions(std::span<const TransferStatus> files) {
   store_.request_commit([] {});
 }
 
-void Catalog::update_waiting_pull_count(std::uint64_t previous_count, std::uint64_t count) {
-  const auto lock = acquire_lock();
-  pending_counts_.by_state[TransferState::kQueued] += count - previous_count;
-}
-
 void Catalog::erase_status(const TransferId& id) {
   const auto lock = acquire_lock();
   erase_pending_status(id);
@@ -108,7 +103,7 @@ void Catalog::erase_status(const TransferId& id) {
 void Catalog::erase_pending_status(const TransferId& id) {
   const auto entry = pending_statuses_.extract(id);
   if (!entry) return;
-  --pending_counts_.by_state[entry.mapped().state];
+
   pending_index_.remove_status(entry.mapped());
   const auto key = pending_ids_by_idempotency_key_.find(entry.mapped().idempotency_key);
   if (key != pending_ids_by_idempotency_key_.end() && key->second == id)
@@ -174,14 +169,9 @@ void Catalog::visit_pending_statuses(const Visitor& visitor) const {
   }
 }
 
-PendingDigest Catalog::create_pending_digest(std::size_t limit) const {
+PendingDigest Catalog::create_pending_digest(std::size_t limit, const NodeNameFilter& filter) const {
   const auto lock = acquire_lock();
-  return pending_index_.create_digest(pending_statuses_, limit);
-}
-
-std::vector<TransferId> Catalog::list_unticketed_pulls(NodeId orbital_node, const std::string& stream) const {
-  const auto lock = acquire_lock();
-  return pending_index_.list_unticketed_pulls(orbital_node, stream);
+  return pending_index_.create_digest(pending_statuses_, limit, filter);
 }
 
 std::vector<TransferStatus> Catalog::list_newest_pushes() const {
@@ -275,12 +265,20 @@ std::set<NodeId> Catalog::take_outdated_nodes() {
   return nodes;
 }
 
+CatalogCounts Catalog::count_pending_statuses(const NodeNameFilter& filter) const {
+  CatalogCounts counts;
+  pending_index_.add_counts(counts, filter);
+  for (const TransferId& id : published_ids_) {
+    const auto pending = pending_statuses_.find(id);
+    if (pending != pending_statuses_.end() && (!filter || filter(pending->second.node_name)))
+      --counts.by_state[pending->second.state];
+  }
+  return counts;
+}
+
 CatalogCounts Catalog::get_counts() const {
   const auto lock = acquire_lock();
-  CatalogCounts total = pending_counts_;
-  for (const TransferId& id : published_ids_) {
-    if (pending_statuses_.contains(id)) --total.by_state[pending_statuses_.at(id).state];
-  }
+  CatalogCounts total = count_pending_statuses(nullptr);
   total.deleted_count = written_counts_.deleted_count;
   for (const CatalogCounts* counts : {&unwritten_counts_, &written_counts_}) {
     for (const auto& [state, count] : counts->by_state) total.by_state[state] += count;

@@ -35,8 +35,6 @@ class Catalog {
   void set_status(TransferStatus status, bool is_tentative = false);
   void amend_status(TransferStatus status);  // Replaces a final status, without another event.
   void erase_status(const TransferId& id);   // Ignored if the transfer is final.
-  // The pulls of a data set that have no status yet count as queued.
-  void update_waiting_pull_count(std::uint64_t previous_count, std::uint64_t count);
   // Adds the deletion of inbox files to the journal, for a rebuild of the database.
   void record_inbox_deletions(std::span<const TransferStatus> files);
   // Calls back, possibly at once, when the final statuses of `ids` are in memory, however old they are.
@@ -48,8 +46,7 @@ class Catalog {
   bool has_final_status(const TransferId& id) const;
   // Visits the statuses that are not final in ascending order of id. `visitor` must not call the catalog.
   void visit_pending_statuses(const Visitor& visitor) const;
-  PendingDigest create_pending_digest(std::size_t limit) const;
-  std::vector<TransferId> list_unticketed_pulls(NodeId orbital_node, const std::string& stream) const;
+  PendingDigest create_pending_digest(std::size_t limit, const NodeNameFilter& filter) const;
   std::vector<StatusRecord> list_recent_events(std::uint64_t after_serial, std::size_t limit) const;
   std::uint64_t get_last_serial() const;  // Of the newest durable record.
   CatalogCounts get_counts() const;       // Of all statuses.
@@ -64,6 +61,8 @@ class Catalog {
 
   // For other threads, and for start-up. They block, cover every status, and throw Error.
   std::optional<TransferStatus> read_status(const TransferId& id) const;
+  bool has_deletion(const TransferId& id) const;
+  CatalogCounts count_statuses(const NodeNameFilter& filter) const;
   void load_idempotency_key(const std::string& key) const;  // For find_by_idempotency_key().
   void visit_statuses(const Visitor& visitor,
                       CatalogQuery query = {}) const;  // `visitor` may call the catalog.
@@ -111,6 +110,7 @@ class Catalog {
   void erase_pending_status(const TransferId& id);
   void cache_status(TransferStatus status) const;
   bool has_older_statuses() const;
+  CatalogCounts count_pending_statuses(const NodeNameFilter& filter) const;
   std::map<TransferId, TransferStatus> list_unwritten_matches(const CatalogQuery& query) const;
   void commit_records();
 
@@ -157,7 +157,7 @@ class Catalog {
   mutable std::deque<TransferId> cached_ids_;   // The oldest first.
   mutable std::set<TransferId> published_ids_;  // Pending in memory, although the database has their outcome.
   std::set<NodeId> amended_nodes_;              // For take_outdated_nodes().
-  CatalogCounts pending_counts_;
+
   PendingIndex pending_index_;
   mutable CatalogCounts unwritten_counts_;
   mutable std::map<std::uint64_t, TransferState> unwritten_states_;  // What those count, by serial.

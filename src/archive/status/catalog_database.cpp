@@ -172,7 +172,8 @@ class CatalogDatabase::Connection {
       const auto state = static_cast<TransferState>(rows->getColumn(3).getInt());
       const bool is_deleted = rows->getColumn(4).getInt() != 0;
       if (query.direction.value_or(direction) == direction && query.is_deleted != !is_deleted &&
-          (query.states.empty() || query.states.contains(state))) {
+          (query.states.empty() || query.states.contains(state)) &&
+          (!query.node_filter || query.node_filter(rows->getColumn(1).getString()))) {
         categories[rows->getColumn(0).getInt64()] = rows->getColumn(1).getString();
       }
     }
@@ -457,18 +458,21 @@ std::uint64_t CatalogDatabase::read_position(const std::string& source) {
   });
 }
 
-CatalogCounts CatalogDatabase::read_counts() {
+std::pair<CatalogCounts, std::uint64_t> CatalogDatabase::read_counts(const NodeNameFilter& filter,
+                                                                     const std::string& source) {
   return run_reader([&](Connection& connection) {
     CatalogCounts counts;
-    const auto rows = connection.select_rows("SELECT state, row_count, is_deleted FROM categories");
+    const auto rows = connection.select_rows("SELECT state, row_count, is_deleted, node FROM categories");
     while (rows->executeStep()) {
+      if (filter && !filter(rows->getColumn(3).getString())) continue;
       const auto state = static_cast<TransferState>(rows->getColumn(0).getInt());
       const std::uint64_t row_count = rows->getColumn(1).getInt64();
       counts.by_state[state] += row_count;
       if (state == TransferState::kVisible && rows->getColumn(2).getInt() != 0)
         counts.deleted_count += row_count;
     }
-    return counts;
+    return std::pair(counts,
+                     connection.select_integer("SELECT position FROM positions WHERE source = ?", source));
   });
 }
 

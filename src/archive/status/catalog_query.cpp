@@ -34,6 +34,7 @@ bool matches_query(const TransferStatus& status, const CatalogQuery& query) {
          (query.file_name.empty() || query.file_name == get_file_name(status)) &&
          (query.states.empty() || query.states.contains(get_reported_state(status))) &&
          query.is_deleted != !status.is_deleted && (!query.before || status.id < *query.before) &&
+         (!query.node_filter || query.node_filter(status.node_name)) &&
          (!query.search || matches_search(status, *query.search));
 }
 

@@ -1,6 +1,7 @@
 // The questions that a catalog answers, and its answers.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "archive/status/group_step.h"
@@ -13,8 +14,12 @@ namespace obt {
 struct CatalogSearch {
   std::string text;                     // In lower case.
   std::map<NodeId, std::string> nodes;  // With their names.
+
+  OBT_FIELDS(text, nodes)
 };
 inline constexpr std::uint64_t kSearchedFinalCount = 100'000;
+
+using NodeNameFilter = std::function<bool(const std::string& node_name)>;  // Null selects every name.
 
 // An empty or absent member matches every transfer.
 struct CatalogQuery {
@@ -29,8 +34,11 @@ struct CatalogQuery {
   std::size_t limit = SIZE_MAX;
   std::optional<CatalogSearch> search;
   std::vector<std::string> stream_prefixes;  // The stream starts with one of them.
+  NodeNameFilter node_filter;
 
   bool matches_stream(std::string_view name) const;
+  OBT_FIELDS(node_name, direction, stream, sequence, file_name, is_deleted, before, limit, search,
+             stream_prefixes)
 };
 
 bool matches_query(const TransferStatus& status, const CatalogQuery& query);
@@ -58,6 +66,8 @@ struct CatalogEvent {
 struct CatalogCounts {
   std::map<TransferState, std::uint64_t> by_state;
   std::uint64_t deleted_count = 0;  // The visible transfers whose files were deleted.
+
+  OBT_FIELDS(by_state, deleted_count)
 };
 
 }  // namespace obt

@@ -392,6 +392,30 @@ std::vector<TransferStatus> Catalog::list_group_members(const GroupHistory& hist
   return members;
 }
 
+bool Catalog::has_deletion(const TransferId& id) const {
+  bool is_deleted = false;
+  run_on_database([&](CatalogDatabase& database) { is_deleted = database.has_deletion(id); });
+  return is_deleted;
+}
+
+CatalogCounts Catalog::count_statuses(const NodeNameFilter& filter) const {
+  std::pair<CatalogCounts, std::uint64_t> stored;
+  try {
+    run_on_database([&](CatalogDatabase& database) { stored = database.read_counts(filter, kSerialSource); });
+  } catch (const Error&) {  // Monitoring must work while the disk fails, which is a listed problem.
+    stored = {};
+  }
+  CatalogCounts& counts = stored.first;
+  const auto lock = acquire_lock();
+  for (const auto& [state, count] : count_pending_statuses(filter).by_state) counts.by_state[state] += count;
+  recent_statuses_.visit_records(stored.second, [&](const StatusRecord& record) {
+    if (!record.is_amendment && filter(record.status.node_name))
+      ++counts.by_state[get_reported_state(record.status)];
+    return true;
+  });
+  return counts;
+}
+
 std::uint64_t Catalog::get_missing_count() const {
   const auto lock = acquire_lock();
   return written_counts_.by_state[TransferState::kFailed];

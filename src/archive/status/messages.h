@@ -29,7 +29,7 @@ struct SourceStatus {
              lost_ranges, blocking_predecessor, loss_cause, priority_version)
 };
 
-// From an orbital node or a station to a gateway. A gateway passes an orbital node's summary to the others.
+// From an orbital node or a station to a gateway. A gateway passes an orbital node's summary to its standby.
 struct NodeReport {
   static constexpr MessageType kType = MessageType::kNodeReport;
   NodeSummary summary;
@@ -41,7 +41,8 @@ struct NodeReport {
   OBT_FIELDS(summary, passes, source_statuses, repair_bytes, missed_passes)
 };
 
-// Between gateways: transfers of the sender's orbital nodes. From an orbital node: its refusals.
+// Refusals, for the owner of their orbital node: from that node, or from the gateway that took a ground
+// request.
 struct StatusList {
   static constexpr MessageType kType = MessageType::kStatusList;
   std::vector<TransferStatus> statuses;

@@ -3,72 +3,87 @@
 #include <ranges>
 
 namespace obt {
+namespace {
 
-void PendingIndex::ExampleSet::add_status(const TransferStatus& status) {
-  ids_.insert(status.id);
-  node_ids_[status.orbital_node].insert(status.id);
-}
+// Selects the `limit` oldest ids of all nodes, and the oldest of each.
+class ExampleSelection {
+ public:
+  explicit ExampleSelection(std::size_t limit) : limit_(limit) {}
 
-void PendingIndex::ExampleSet::remove_status(const TransferStatus& status) {
-  if (ids_.erase(status.id) > 0) node_ids_.at(status.orbital_node).erase(status.id);
-}
-
-std::set<TransferId> PendingIndex::ExampleSet::select_ids(std::size_t limit) const {
-  std::set<TransferId> selected_ids;
-  for (const TransferId& id : ids_ | std::views::take(limit)) selected_ids.insert(id);
-  for (const auto& [node, ids] : node_ids_) {
-    if (!ids.empty()) selected_ids.insert(*ids.begin());
+  void add_node_ids(const std::set<TransferId>& ids) {
+    if (!ids.empty()) first_ids_.insert(*ids.begin());
+    for (const TransferId& id : ids | std::views::take(limit_)) oldest_ids_.insert(id);
+    while (oldest_ids_.size() > limit_) oldest_ids_.erase(std::prev(oldest_ids_.end()));
   }
-  return selected_ids;
-}
+
+  std::vector<TransferStatus> take_statuses(const std::map<TransferId, TransferStatus>& statuses) {
+    oldest_ids_.merge(first_ids_);
+    std::vector<TransferStatus> examples;
+    examples.reserve(oldest_ids_.size());
+    for (const TransferId& id : oldest_ids_) examples.push_back(statuses.at(id));
+    return examples;
+  }
+
+ private:
+  std::size_t limit_;
+  std::set<TransferId> first_ids_;
+  std::set<TransferId> oldest_ids_;
+};
+
+}  // namespace
 
 void PendingIndex::add_status(const TransferStatus& status) {
+  NodeIndex& node = nodes_[status.node_name];
+  ++node.counts[status.state];
   if (status.state == TransferState::kFailed) {
-    failed_ids_[{status.orbital_node, status.direction, status.stream}].insert(status.id);
+    node.failed_ids[{status.direction, status.stream}].insert(status.id);
   } else if (status.deadline_status == DeadlineStatus::kLate ||
              status.deadline_status == DeadlineStatus::kInfeasible) {
-    at_risk_ids_.add_status(status);
+    node.at_risk_ids.insert(status.id);
   }
-  if (status.single_copy_bytes > 0) single_copy_ids_.add_status(status);
-  single_copy_bytes_ += status.single_copy_bytes;
-  if (status.awaits_ticket) unticketed_pulls_.emplace(status.orbital_node, status.stream, status.id);
+  if (status.single_copy_bytes > 0) node.single_copy_ids.insert(status.id);
+  node.single_copy_bytes += status.single_copy_bytes;
 }
 
 void PendingIndex::remove_status(const TransferStatus& status) {
+  NodeIndex& node = nodes_.at(status.node_name);
+  --node.counts[status.state];
   if (status.state == TransferState::kFailed) {
-    const auto stream = failed_ids_.find({status.orbital_node, status.direction, status.stream});
+    const auto stream = node.failed_ids.find({status.direction, status.stream});
     stream->second.erase(status.id);
-    if (stream->second.empty()) failed_ids_.erase(stream);
+    if (stream->second.empty()) node.failed_ids.erase(stream);
   }
-  at_risk_ids_.remove_status(status);
-  single_copy_ids_.remove_status(status);
-  single_copy_bytes_ -= status.single_copy_bytes;
-  if (status.awaits_ticket) unticketed_pulls_.erase({status.orbital_node, status.stream, status.id});
+  node.at_risk_ids.erase(status.id);
+  node.single_copy_ids.erase(status.id);
+  node.single_copy_bytes -= status.single_copy_bytes;
 }
 
-std::vector<TransferId> PendingIndex::list_unticketed_pulls(NodeId orbital_node,
-                                                            const std::string& stream) const {
-  const auto ids =
-      std::ranges::subrange(unticketed_pulls_.lower_bound({orbital_node, stream, {}}),
-                            unticketed_pulls_.upper_bound({orbital_node, stream, {UINT64_MAX, UINT64_MAX}})) |
-      std::views::elements<2>;
-  return {ids.begin(), ids.end()};
+void PendingIndex::add_counts(CatalogCounts& counts, const NodeNameFilter& filter) const {
+  for (const auto& [name, node] : nodes_) {
+    if (filter && !filter(name)) continue;
+    for (const auto& [state, count] : node.counts) counts.by_state[state] += count;
+  }
 }
 
 PendingDigest PendingIndex::create_digest(const std::map<TransferId, TransferStatus>& statuses,
-                                          std::size_t limit) const {
-  PendingDigest digest{.blocked_stream_count = failed_ids_.size(),
-                       .at_risk_count = at_risk_ids_.count_ids(),
-                       .single_copy_bytes = single_copy_bytes_};
-  std::vector<TransferStatus>& blocking = digest.blocking_transfers;
-  for (const auto& [stream, ids] : failed_ids_) {
-    if (blocking.empty() || blocking.size() < limit || blocking.back().orbital_node != std::get<0>(stream))
-      blocking.push_back(statuses.at(*ids.begin()));
+                                          std::size_t limit, const NodeNameFilter& filter) const {
+  PendingDigest digest;
+  ExampleSelection at_risk(limit);
+  ExampleSelection single_copy(limit);
+  for (const auto& [name, node] : nodes_) {
+    if (filter && !filter(name)) continue;
+    digest.blocked_stream_count += node.failed_ids.size();
+    digest.at_risk_count += node.at_risk_ids.size();
+    digest.single_copy_bytes += node.single_copy_bytes;
+    at_risk.add_node_ids(node.at_risk_ids);
+    single_copy.add_node_ids(node.single_copy_ids);
+    for (const auto& [stream, ids] : node.failed_ids) {
+      digest.blocking_transfers.push_back(statuses.at(*ids.begin()));
+      if (digest.blocking_transfers.size() >= limit) break;
+    }
   }
-  for (const TransferId& id : at_risk_ids_.select_ids(limit))
-    digest.at_risk_transfers.push_back(statuses.at(id));
-  for (const TransferId& id : single_copy_ids_.select_ids(limit))
-    digest.single_copy_transfers.push_back(statuses.at(id));
+  digest.at_risk_transfers = at_risk.take_statuses(statuses);
+  digest.single_copy_transfers = single_copy.take_statuses(statuses);
   return digest;
 }
 

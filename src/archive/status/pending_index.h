@@ -1,9 +1,7 @@
 // The pending transfers that need attention, indexed so that listing them does not scan the queue.
 #pragma once
 
-#include <set>
-
-#include "archive/status/transfer_status.h"
+#include "archive/status/catalog_query.h"
 
 namespace obt {
 
@@ -15,34 +13,29 @@ struct PendingDigest {
   std::vector<TransferStatus> at_risk_transfers;  // Late or infeasible, and not failed.
   std::uint64_t single_copy_bytes = 0;
   std::vector<TransferStatus> single_copy_transfers;  // The oldest first.
+
+  OBT_FIELDS(blocked_stream_count, blocking_transfers, at_risk_count, at_risk_transfers, single_copy_bytes,
+             single_copy_transfers)
 };
 
 class PendingIndex {
  public:
   void add_status(const TransferStatus& status);
   void remove_status(const TransferStatus& status);  // As it was added.
-  PendingDigest create_digest(const std::map<TransferId, TransferStatus>& statuses, std::size_t limit) const;
-
-  std::vector<TransferId> list_unticketed_pulls(NodeId orbital_node, const std::string& stream) const;
+  PendingDigest create_digest(const std::map<TransferId, TransferStatus>& statuses, std::size_t limit,
+                              const NodeNameFilter& filter) const;
+  void add_counts(CatalogCounts& counts, const NodeNameFilter& filter) const;
 
  private:
-  class ExampleSet {
-   public:
-    void add_status(const TransferStatus& status);
-    void remove_status(const TransferStatus& status);
-    std::size_t count_ids() const { return ids_.size(); }
-    std::set<TransferId> select_ids(std::size_t limit) const;  // The oldest, and the oldest of each node.
-
-   private:
-    std::set<TransferId> ids_;
-    std::map<NodeId, std::set<TransferId>> node_ids_;
+  struct NodeIndex {
+    std::map<TransferState, std::uint64_t> counts;
+    std::map<std::pair<Direction, std::string>, std::set<TransferId>> failed_ids;  // By stream.
+    std::set<TransferId> at_risk_ids;
+    std::set<TransferId> single_copy_ids;
+    std::uint64_t single_copy_bytes = 0;
   };
 
-  std::set<std::tuple<NodeId, std::string, TransferId>> unticketed_pulls_;
-  std::map<std::tuple<NodeId, Direction, std::string>, std::set<TransferId>> failed_ids_;  // By stream.
-  ExampleSet at_risk_ids_;
-  ExampleSet single_copy_ids_;
-  std::uint64_t single_copy_bytes_ = 0;
+  std::map<std::string, NodeIndex> nodes_;  // By name.
 };
 
 }  // namespace obt

@@ -53,8 +53,8 @@ bool SourceTracker::apply_report(const MessageOrigin& origin, const NodeReport& 
     knowledge_.edit(*entry) = {source_status, context_.get_wall_time(), origin.boot_id, context_.get_time()};
     handle_knowledge_(*entry);
   }
-  for (const NodeId gateway : peers_.get_open_gateways()) {
-    router_.send_message(gateway, NodeReport{report.summary}, kPiggybackDelay);
+  for (const NodeId gateway : peers_.list_other_followers(origin.node)) {
+    if (peers_.is_open(gateway)) router_.send_message(gateway, NodeReport{report.summary}, kPiggybackDelay);
   }
   return true;
 }

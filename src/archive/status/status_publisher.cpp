@@ -39,7 +39,6 @@ void clear_progress(TransferStatus& status) {
   status.eta.reset();
   status.deadline_status = DeadlineStatus::kNone;
   status.remote_update_time.reset();
-  status.awaits_ticket = false;
 }
 
 }  // namespace
@@ -74,6 +73,12 @@ void StatusPublisher::schedule_update(const TransferId& id) {
 void StatusPublisher::schedule_background_update(const TransferId& id) {
   background_ids_.insert(id);
   update_timer_.arm_after(kUpdateDelay);
+}
+
+void StatusPublisher::erase_status(const TransferId& id) {
+  std::optional<TransferStatus> status = catalog_.find_status(id);
+  if (status) blocked_transfers_.erase({{status->orbital_node, status->direction, status->stream}, id});
+  catalog_.erase_status(id);
 }
 
 TransferStatus StatusPublisher::describe_entry(const CustodyEntry& entry) const {

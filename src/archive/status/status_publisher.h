@@ -25,6 +25,7 @@ class StatusPublisher {
   void schedule_background_update(const TransferId& id);
   void schedule_updates() { scan_.start(); }
   void schedule_updates(NodeId orbital_node) { scan_.start(orbital_node); }
+  void erase_status(const TransferId& id);  // The entry is being released without an outcome.
   TransferStatus describe_entry(const CustodyEntry& entry) const;
   // Whether an earlier transfer of its stream has failed, or cannot be published for an unknown time.
   bool is_behind_blocked_transfer(const TransferStatus& status) const;

@@ -27,7 +27,10 @@ struct Submission {
   std::optional<GroupMember> group_member;  // Of a push.
   std::string token_name;
   std::optional<Sha256Digest> shard_sha256;  // Of a keyed ground request: the shard's content, if it exists.
-  std::uint32_t kept_file_count = 0;         // As in Manifest.
+
+  // What a gateway forwards with a ground request, besides its manifest.
+  OBT_FIELDS(stream, name, prefix_bytes, stream_prefixes, idempotency_key, shard_sha256)
+  std::uint32_t kept_file_count = 0;  // As in Manifest.
 };
 
 struct Abandonment {

@@ -46,7 +46,6 @@ struct TransferStatus {
   std::string abandoned_by;
   bool is_superseded = false;
   std::string requested_name;  // Of a restore, whose `name` becomes the key of its file. Empty before 0.4.0.
-  bool awaits_ticket = false;  // On a gateway: a pull from orbit that ground requests may not yet follow.
   std::uint64_t fingerprint = 0;                   // On a gateway: as in Decision.
   std::map<NodeId, std::uint64_t> neighbor_bytes;  // As in CustodyEntry.
   std::uint32_t kept_file_count = 0;               // As in Manifest.
@@ -57,7 +56,7 @@ struct TransferStatus {
              reason, custody_bytes, single_copy_bytes, custodians, blocking_predecessor, eta, deadline_status,
              remote_update_time, final_time, sequence, path, node_name, is_missing, is_deleted, position,
              is_order_unproven, prefix_bytes, submitted_by, abandoned_by, is_superseded, requested_name,
-             awaits_ticket, fingerprint, neighbor_bytes, kept_file_count, prefetch_bytes)
+             kRetiredField<bool>, fingerprint, neighbor_bytes, kept_file_count, prefetch_bytes)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority,
                        deadline, state, reason, custody_bytes, single_copy_bytes, custodians,
                        blocking_predecessor, eta, deadline_status, remote_update_time, final_time, sequence,

@@ -52,7 +52,8 @@ enum class MessageType {
   kPlanRequest,
   kShardListRequest,
   kShardListPage,
-  kMaximum = kShardListPage,
+  kGatewayCall,
+  kMaximum = kGatewayCall,
 };
 
 inline constexpr std::size_t kMaximumIdsPerMessage = 512;

@@ -1,9 +1,13 @@
 #include "custody/messaging/peer_table.h"
 
+#include <ranges>
+
 #include "base/config/removed_node.h"
 
 namespace obt {
 namespace {
+
+constexpr std::size_t kDesignatedFollowerCount = 2;
 
 void set_membership(std::set<NodeId>& nodes, NodeId node, bool is_member) {
   if (is_member) {
@@ -128,6 +132,19 @@ NodeId PeerTable::select_gateway(NodeId orbital_node) const {
       last_choice = gateway;
   }
   return last_choice;
+}
+
+bool PeerTable::is_designated_follower(NodeId gateway, NodeId orbital_node) const {
+  return std::ranges::count(get_gateway_ranking(orbital_node) | std::views::take(kDesignatedFollowerCount),
+                            gateway) > 0;
+}
+
+std::set<NodeId> PeerTable::list_other_followers(NodeId orbital_node) const {
+  std::set<NodeId> gateways{select_gateway(orbital_node)};
+  for (const NodeId gateway : get_gateway_ranking(orbital_node) | std::views::take(kDesignatedFollowerCount))
+    gateways.insert(gateway);
+  gateways.erase(context_.self);
+  return gateways;
 }
 
 NodeId PeerTable::select_relay_station() const {

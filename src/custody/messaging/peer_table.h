@@ -49,6 +49,11 @@ class PeerTable {
   NodeId get_preferred_gateway(NodeId orbital_node) const {
     return get_gateway_ranking(orbital_node).front();
   }
+  const std::vector<NodeId>& get_gateway_ranking(NodeId orbital_node) const;  // The most preferred first.
+  // Whether it is the node's preferred gateway or its standby. Both always follow the node's pull log.
+  bool is_designated_follower(NodeId gateway, NodeId orbital_node) const;
+  // Those two and the owner, without this node. They need not be in contact.
+  std::set<NodeId> list_other_followers(NodeId orbital_node) const;
   // Orbital nodes only: the station in contact that is most likely to reach other ground nodes, or kNoNode.
   NodeId select_relay_station() const;
 
@@ -60,8 +65,6 @@ class PeerTable {
   ObserverList<NodeId> disk_failure_observers;  // has_failed_disk() has changed for that node.
 
  private:
-  const std::vector<NodeId>& get_gateway_ranking(NodeId orbital_node) const;
-
   const NodeContext& context_;
   MonotonicTime start_time_;
   std::set<NodeId> open_peers_;

@@ -133,4 +133,11 @@ void TicketBook::update_readiness(StreamMap::iterator stream) {
   }
 }
 
+std::vector<std::string> TicketBook::list_streams() const {
+  std::vector<std::string> names;
+  names.reserve(streams_.size());
+  for (const auto& [name, stream] : streams_) names.push_back(name);
+  return names;
+}
+
 }  // namespace obt

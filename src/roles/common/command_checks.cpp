@@ -18,4 +18,12 @@ void require_no_predecessors(const Catalog& catalog, const TransferStatus& final
               to_string(*pending_id));
 }
 
+void require_position(const TransferStatus& status) {
+  if (is_final(status.state) || status.direction != Direction::kPush || status.position) return;
+  throw Error(ErrorCode::kInvalidArgument,
+              "the position of push {} is not known, because its manifest has not arrived or is from release "
+              "0.2.0; abandon its predecessors by their ids",
+              to_string(status.id));
+}
+
 }  // namespace obt

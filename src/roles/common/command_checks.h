@@ -9,4 +9,7 @@ namespace obt {
 // kInvalidArgument if a pending transfer may precede it.
 void require_no_predecessors(const Catalog& catalog, const TransferStatus& final_status);
 
+// Throws kInvalidArgument for a pending push whose predecessors are unknown.
+void require_position(const TransferStatus& status);
+
 }  // namespace obt

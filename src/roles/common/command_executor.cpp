@@ -1,7 +1,5 @@
 #include "roles/common/command_executor.h"
 
-#include "roles/common/command_checks.h"
-
 namespace obt {
 
 using enum CommandType;
@@ -37,22 +35,19 @@ std::string CommandExecutor::find_abandoning_token(const TransferStatus& status)
   return "";
 }
 
-void CommandExecutor::submit_command(LoggedCommand command, StatusCallback callback,
-                                     ErrorCallback error_callback) {
-  const CustodyEntry* entry = ledger_.find_entry(command.id);
-  const std::optional<TransferStatus> status =
-      entry != nullptr ? statuses_.describe_entry(*entry) : catalog_.find_status(command.id);
-  if (status && is_final(status->state) && command.type == kAbandonPredecessors)
-    require_no_predecessors(catalog_, *status);
-  if (!status || is_final(status->state))
-    return statuses_.reply_when_durable(command.id, std::move(callback));
-  // The node may have applied a command that the store has lost without anybody noticing.
-  if (command.type == kSetPriority && entry != nullptr && entry->manifest)
-    command.priority_version = compute_next_version(get_priority_register(*entry->manifest));
+void CommandExecutor::erase_commands(const TransferId& id) {
+  log_.erase_commands(id);
+  successor_ids_.erase(id);
+}
+
+void CommandExecutor::submit_command(const LoggedCommand& command, TransferStatus status,
+                                     StatusCallback callback, ErrorCallback error_callback) {
+  if (is_final(status.state))
+    return ledger_.commit_changes(std::bind_front(std::move(callback), std::move(status)));
   log_.submit_command(command,
-                      [this, command, status, callback = std::move(callback),
+                      [this, command, status = std::move(status), callback = std::move(callback),
                        error_callback = std::move(error_callback)](const std::optional<Error>& error) {
-                        error ? error_callback(*error) : reply_to_command(command, *status, callback);
+                        error ? error_callback(*error) : reply_to_command(command, status, callback);
                       });
 }
 
@@ -65,7 +60,7 @@ void CommandExecutor::apply_commands(TransferStatus& status) const {
       status.reason.code == ReasonCode::kAbandonmentRequested)
     return;
   status.state = TransferState::kQueued;
-  status.awaits_ticket = false;
+
   status.reason = {ReasonCode::kAbandonmentRequested, std::string(kAbandonmentReason)};
 }
 
@@ -84,10 +79,7 @@ void CommandExecutor::reply_to_command(const LoggedCommand& command, TransferSta
                                        const StatusCallback& callback) {
   const CustodyEntry* entry = ledger_.find_entry(command.id);
   if (entry == nullptr && !catalog_.has_final_status(command.id)) {
-    // The status is mirrored from the owner, which has yet to read the command.
-    status = catalog_.find_status(command.id).value_or(status);
-    apply_commands(status);
-    if (catalog_.find_status(command.id)) catalog_.set_status(status);
+    apply_commands(status);  // It is from the owner, which has yet to read the command.
     return callback(status);
   }
   const bool is_decidable =
@@ -108,12 +100,7 @@ void CommandExecutor::handle_logged_commands(const std::vector<TransferId>& ids)
   }
   catalog_.load_statuses(ids, [this, ids] {
     for (const TransferId& id : ids) {
-      if (!catalog_.has_final_status(id)) {
-        update_mirrored_status(id);
-        continue;
-      }
-      log_.erase_commands(id);
-      successor_ids_.erase(id);
+      if (catalog_.has_final_status(id)) erase_commands(id);
     }
   });
 }
@@ -157,15 +144,6 @@ void CommandExecutor::update_priority(CustodyEntry& entry) {
                        .priority = priority,
                        .priority_version = entry.manifest->priority_version,
                        .manifest_revision = entry.manifest->revision});
-}
-
-// The owner's status may have arrived before the log's record.
-void CommandExecutor::update_mirrored_status(const TransferId& id) {
-  const std::optional<PriorityRegister> logged = log_.find_priority(id);
-  std::optional<TransferStatus> status =
-      logged && ledger_.find_entry(id) == nullptr ? catalog_.find_status(id) : std::nullopt;
-  if (status && std::exchange(status->priority, logged->priority) != logged->priority)
-    catalog_.set_status(*status);
 }
 
 }  // namespace obt

@@ -14,18 +14,21 @@ class CommandExecutor {
   CommandExecutor(Ledger& ledger, Catalog& catalog, StatusPublisher& statuses, CommandLog& log,
                   Ledger::EntryHandler abandon_predecessors);
 
-  // `callback` runs once the store has the command, or the transfer is final. Throws kNotFound.
-  void submit_command(LoggedCommand command, StatusCallback callback, ErrorCallback error_callback);
+  // `status` may come from another gateway. `callback` runs once the store has the command, or the transfer
+  // is final.
+  void submit_command(const LoggedCommand& command, TransferStatus status, StatusCallback callback,
+                      ErrorCallback error_callback);
   // Adds to a pending status the commands that its entry, or the gateway that sent it, may not reflect yet.
   void apply_commands(TransferStatus& status) const;
   void handle_logged_commands(const std::vector<TransferId>& ids);
   void handle_final_status(const TransferStatus& status);
+  void erase_commands(const TransferId& id);  // The transfer is final.
 
  private:
   std::string find_abandoning_token(const TransferStatus& status) const;  // Its name, or "".
   void update_entry(CustodyEntry& entry);
   void update_priority(CustodyEntry& entry);
-  void update_mirrored_status(const TransferId& id);
+
   void reply_to_command(const LoggedCommand& command, TransferStatus status, const StatusCallback& callback);
   void log_pending_abandonments(const TransferStatus& successor);
 

@@ -67,6 +67,14 @@ std::optional<PriorityRegister> CommandLog::find_priority(const TransferId& id) 
   return command == nullptr ? std::nullopt : std::optional(command->get_register());
 }
 
+std::vector<TransferId> CommandLog::list_transfer_ids() const {
+  std::vector<TransferId> ids;
+  for (const auto& [key, command] : transfer_commands_) {
+    if (ids.empty() || ids.back() != key.first) ids.push_back(key.first);
+  }
+  return ids;
+}
+
 void CommandLog::erase_commands(const TransferId& id) {
   transfer_commands_.erase(transfer_commands_.lower_bound({id, CommandType::kUnknown}),
                            transfer_commands_.upper_bound({id, CommandType::kMaximum}));

@@ -75,6 +75,7 @@ class CommandLog final : private LogClient<CommandRecord> {
 
   const LoggedCommand* find_command(const TransferId& id, CommandType type) const;  // Null if there is none.
   std::optional<PriorityRegister> find_priority(const TransferId& id) const;        // The newest in the log.
+  std::vector<TransferId> list_transfer_ids() const;                                // Of all commands.
   void erase_commands(const TransferId& id);                                        // The transfer is final.
   // The state of the id, with the highest version of either the id or the name.
   ServiceRecord get_service(const std::string& node_name, NodeId node) const;

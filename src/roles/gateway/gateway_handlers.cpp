@@ -11,12 +11,21 @@ void GatewayRole::register_handlers() {
   router.add_handler<Demand>(bind(&GatewayRole::handle_demand));
   router.add_handler<FinalNotice>(bind(&GatewayRole::handle_final_notice));
   router.add_handler<LogNotice>(std::bind_front(&LogMonitor::handle_notice, &logs_));
-  router.add_handler<StatusList>(std::bind_front(&FleetMirror::handle_status_list, &mirror_));
+  router.add_handler<StatusList>(bind(&GatewayRole::handle_refusals));
+  router.add_handler<GatewayCall>(std::bind_front(&GatewayRpc::handle_call, &rpc_));
   router.add_handler<StalledPullList>(std::bind_front(&PullSource::handle_stalled_pulls, &pulls_));
   router.add_handler<InboxCheck>(std::bind_front(&PullSource::handle_inbox_check, &pulls_));
   router.add_handler<CommandList>([this](const MessageOrigin& origin, const CommandList&) {
     if (agent_.context.is_gateway(origin.node)) command_log_.schedule_read();
   });
+
+  rpc_.add_handler<TransferLookup>(std::bind_front(&FleetResponder::handle_lookup, &responder_));
+  rpc_.add_handler<StatusPageQuery>(std::bind_front(&FleetResponder::handle_page_query, &responder_));
+  rpc_.add_handler<OverviewQuery>(std::bind_front(&FleetResponder::handle_overview_query, &responder_));
+  rpc_.add_handler<PullUsageQuery>(std::bind_front(&PullUsageSurvey::handle_query, &pull_usage_));
+  rpc_.add_handler<PullEventQuery>(std::bind_front(&PullEventImporter::handle_query, &event_importer_));
+  rpc_.add_handler<ForwardedRequestList>(
+      std::bind_front(&RequestForwarder::handle_request_list, &forwarder_));
 
   agent_.ledger.subscribe(kSendEvents, bind(&GatewayRole::offer_to_owner));
   agent_.signals.query_observers.add_observer(bind(&GatewayRole::handle_custody_query));
@@ -28,14 +37,14 @@ void GatewayRole::register_handlers() {
   agent_.peers.pause_observers.add_observer([this] { owner_scan_.start(); });
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
   pulls_.log_end_observers.add_observer(bind(&GatewayRole::handle_pull_log_end));
-  statuses_.update_observers.add_observer(bind(&GatewayRole::handle_status_update));
+  statuses_.update_observers.add_observer(std::bind_front(&ChainService::handle_status, &chains_));
 }
 
 void GatewayRole::handle_node_report(const MessageOrigin& origin, const NodeReport& report) {
   if (!sources_.apply_report(origin, report)) return;
   const NodeId node = origin.node;
   commands_.send_next_commands(node);
-  mirror_.query_inherited_transfers(node);
+
   // A restated outcome passes every chain before the head, so the running one must be linked first.
   if (chains_.is_history_known(node, origin.boot_id)) reconciler_.handle_report(node);
   bases_.send_requests(node);
@@ -49,13 +58,22 @@ void GatewayRole::handle_demand(const MessageOrigin& origin, const Demand& deman
   pulls_.handle_demand(demand);
 }
 
+void GatewayRole::handle_refusals(const MessageOrigin& origin, const StatusList& list) {
+  for (const TransferStatus& refusal : list.statuses) {
+    if (origin.node == refusal.orbital_node || agent_.context.is_gateway(origin.node))
+      pulls_.record_refusal(refusal);
+  }
+}
+
 void GatewayRole::handle_contact_change(NodeId peer, ContactState state) {
   if (state == ContactState::kOpen) decommissions_.handle_node_heard(peer);
   failures_.handle_contact_change();
   survey_.handle_contact_change(peer);
   if (!agent_.context.is_gateway(peer)) return;
-  mirror_.handle_gateway_contact(peer, state);
-  if (state == ContactState::kOpen) logs_.handle_gateway_contact(peer);
+  rpc_.handle_contact_change(peer);
+  if (state != ContactState::kOpen) return;
+  logs_.handle_gateway_contact(peer);
+  pulls_.handle_gateway_contact(peer);
 }
 
 void GatewayRole::handle_ownership_change() {
@@ -90,7 +108,6 @@ void GatewayRole::handle_announced_epoch(NodeId gateway, std::uint64_t epoch, bo
 
 // Another gateway may have decided a transfer, and have stopped before it told anyone.
 void GatewayRole::handle_custody_query(NodeId peer, const CustodyQuery& query) {
-  if (agent_.context.is_gateway(peer)) mirror_.handle_gateway_query(query);
   if (agent_.context.is_orbital(peer)) publication_.schedule_read(peer);
   for (const TransferId& id : query.ids) {
     const CustodyEntry* entry = agent_.ledger.find_entry(id);
@@ -101,7 +118,7 @@ void GatewayRole::handle_custody_query(NodeId peer, const CustodyQuery& query) {
 
 void GatewayRole::handle_custody_signal(NodeId peer, const CustodySignal& signal) {
   sources_.apply_signal(peer, signal);
-  mirror_.erase_unknown_transfers(peer, signal);
+
   failures_.handle_signal(signal);
   const auto is_decided_elsewhere = [this](const Holding& holding) {
     return holding.is_released && !catalog_.has_final_status(holding.id);
@@ -117,9 +134,6 @@ void GatewayRole::handle_final_notice(const MessageOrigin& origin, const FinalNo
     return pulls_.handle_final_notice(origin.node, *entry, notice);
   if (origin.node == notice.orbital_node) pulls_.correct_outcome(notice);
   if (!is_from_gateway) return;
-  if (const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
-      status && status->direction == Direction::kPull && !is_final(status->state) && is_final(notice.state))
-    return pulls_.finalize_mirrored_pull(status->orbital_node, notice);
   if (notice.receipt) logs_.handle_log_end({notice.orbital_node, *notice.receipt});
   publication_.handle_final_notice(origin, notice);
 }
@@ -132,11 +146,6 @@ void GatewayRole::handle_store_obstacle() {
 void GatewayRole::handle_predecessor_abandonment(CustodyEntry& entry) {
   entry.direction == Direction::kPush ? publication_.abandon_predecessors(entry)
                                       : pulls_.abandon_predecessors(entry);
-}
-
-void GatewayRole::handle_status_update(const TransferStatus& status) {
-  mirror_.schedule_status(status);
-  chains_.handle_status(status);
 }
 
 void GatewayRole::handle_pull_log_end(NodeId orbital_node) {

@@ -76,7 +76,7 @@ void GatewayRole::handle_discarded_ranges(const CustodyEntry& entry) {
 
 void GatewayRole::handle_final_status(const TransferStatus& status) {
   executor_.handle_final_status(status);
-  mirror_.schedule_status(status);
+
   chains_.handle_status(status);
   spill_cleaner_.handle_outcome(status.id);
 }
@@ -100,7 +100,6 @@ void GatewayRole::handle_entry_release(const CustodyEntry& entry) {
   chains_.remove_entry(entry);
   bases_.remove_entry(entry);
   commands_.remove_commands(entry);
-  mirror_.schedule_summary();  // It has the freed storage, also of a transfer that another gateway owns.
 }
 
 }  // namespace obt

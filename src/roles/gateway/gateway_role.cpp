@@ -45,7 +45,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
              std::bind_front(&ChainService::is_history_known, &chains_),
              std::bind_front(&GatewayRole::is_catalog_current, this),
              std::bind_front(&GatewayRole::may_collect_bases, this)),
-      spill_cleaner_(agent_.context, agent_.peers, catalog_, archive.get_object_store(),
+      spill_cleaner_(agent_.context, agent_.peers, fleet_, catalog_, archive.get_object_store(),
                      publication_.get_release_gate(),
                      std::bind_front(&GatewayRole::is_catalog_current, this)),
       pulls_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
@@ -60,11 +60,12 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       commands_(agent_.context.loop, agent_.peers, agent_.router, agent_.ledger, sources_, statuses_,
                 std::bind_front(&FailureDetector::find_failure, &failures_),
                 std::bind_front(&PullSource::find_abandoned_prefix, &pulls_)),
-      mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, storage_monitor_, agent_.auditor,
-              catalog_, statuses_, std::bind_front(&CommandExecutor::apply_commands, &executor_)) {
+      responder_(agent_.context, agent_.ledger, catalog_, sources_, storage_monitor_, archive_monitor_,
+                 archive.get_object_store(), publication_, pulls_) {
   record_deferred_deletions(agent_.context.store, *archive.get_object_store());
   register_handlers();
   connect_pushes();
+  command_review_timer_.arm_after(1min);
 }
 
 void GatewayRole::submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
@@ -73,9 +74,8 @@ void GatewayRole::submit_pull(NodeId orbital_node, const Submission& submission,
     throw Error(ErrorCode::kInvalidArgument, "{} is not an orbital node",
                 agent_.context.get_name(orbital_node));
   }
-  Manifest request = factory_.create_manifest(orbital_node, Direction::kPull, submission);
-  pulls_.submit_ground_request(std::move(request), submission, std::move(callback),
-                               std::move(error_callback));
+  forwarder_.submit_request({factory_.create_manifest(orbital_node, Direction::kPull, submission), submission,
+                             std::move(callback), std::move(error_callback)});
 }
 
 void GatewayRole::submit_data_set(NodeId orbital_node, const std::shared_ptr<DataSetRequest>& request,
@@ -83,30 +83,20 @@ void GatewayRole::submit_data_set(NodeId orbital_node, const std::shared_ptr<Dat
   const Submission& submission = request->submission;
   Manifest manifest =
       factory_.create_data_set_manifest(orbital_node, submission, request->data_set.indices.count_bytes());
-  pulls_.submit_ground_request(std::move(manifest), submission, std::move(callback),
-                               std::move(error_callback), request);
+  forwarder_.submit_request(
+      {std::move(manifest), submission, std::move(callback), std::move(error_callback), request});
 }
 
-void GatewayRole::abandon_transfer(const Abandonment& request, StatusCallback callback,
-                                   ErrorCallback error_callback) {
-  executor_.submit_command(
-      {.type = CommandType::kAbandon, .id = request.id, .token_name = request.token_name},
-      std::move(callback), std::move(error_callback));
-}
-
-void GatewayRole::abandon_predecessors(const Abandonment& request, StatusCallback callback,
-                                       ErrorCallback error_callback) {
-  executor_.submit_command({.type = CommandType::kAbandonPredecessors,
-                            .id = request.id,
-                            .token_name = request.token_name,
-                            .last_ticket_number = pulls_.find_last_ticket_number(request.id)},
-                           std::move(callback), std::move(error_callback));
-}
-
-void GatewayRole::set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
-                               ErrorCallback error_callback) {
-  executor_.submit_command({CommandType::kSetPriority, id, priority}, std::move(callback),
-                           std::move(error_callback));
+// The owner lists the refusal, and logs it once its store works.
+void GatewayRole::record_ground_refusal(TransferStatus refusal, StatusCallback callback) {
+  set_final_time(refusal, agent_.get_wall_time());
+  if (const NodeId owner = get_gateway(refusal.orbital_node); owner != agent_.context.self) {
+    agent_.router.send_message(owner, StatusList{{refusal}});
+  } else {
+    pulls_.record_refusal(refusal);
+  }
+  statuses_.publish_final_status(refusal, *refusal.final_time);
+  statuses_.reply_when_durable(refusal.id, std::move(callback));
 }
 
 void GatewayRole::complete_status(NodeId peer, PeerStatus& status) const {

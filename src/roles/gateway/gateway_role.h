@@ -6,12 +6,14 @@
 #include "archive/publication/gateway_store.h"
 #include "archive/recovery/outcome_reconciler.h"
 #include "archive/status/eta_corrector.h"
-#include "archive/status/fleet_mirror.h"
 #include "roles/common/command_dispatcher.h"
 #include "roles/common/command_executor.h"
 #include "roles/common/pull/demand_table.h"
 #include "roles/common/transfer_factory.h"
 #include "roles/gateway/bases/gateway_bases.h"
+#include "roles/gateway/fleet/fleet_responder.h"
+#include "roles/gateway/fleet/pull_event_importer.h"
+#include "roles/gateway/fleet/request_forwarder.h"
 #include "roles/gateway/log_monitor.h"
 #include "roles/gateway/pull/provisional_pulls.h"
 #include "roles/gateway/pull/pull_source.h"
@@ -37,13 +39,15 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
                    ErrorCallback error_callback) override;
   void submit_data_set(NodeId orbital_node, const std::shared_ptr<DataSetRequest>& request,
                        StatusCallback callback, ErrorCallback error_callback);
-  PullSource& get_pulls() { return pulls_; }
+
   void abandon_transfer(const Abandonment& request, StatusCallback callback,
                         ErrorCallback error_callback) override;
   void abandon_predecessors(const Abandonment& request, StatusCallback callback,
                             ErrorCallback error_callback) override;
   SourceTracker& get_sources() { return sources_; }
-  const ShardCollector& get_shard_collector() const { return shard_collector_; }
+  FleetReader& get_fleet_reader() { return fleet_; }
+  PullUsageSurvey& get_pull_usage() { return pull_usage_; }
+  PullEventImporter& get_event_importer() { return event_importer_; }
   void decommission_node(NodeId node, EventLoop::Completion completion) {
     decommissions_.add_node(node, std::move(completion));
   }
@@ -93,10 +97,17 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
   }
   void offer_to_owner(const CustodyEntry& entry);
 
+  void record_ground_refusal(TransferStatus refusal, StatusCallback callback);
+  // In gateway_commands.cpp.
+  void submit_command(const LoggedCommand& command, StatusCallback callback, ErrorCallback error_callback);
+  void log_command(LoggedCommand command, const FoundTransfer& transfer, StatusCallback callback,
+                   ErrorCallback error_callback);
+  void erase_obsolete_commands();
   // In gateway_handlers.cpp.
   void register_handlers();
   void handle_node_report(const MessageOrigin& origin, const NodeReport& report);
   void handle_demand(const MessageOrigin& origin, const Demand& demand);
+  void handle_refusals(const MessageOrigin& origin, const StatusList& list);
   void handle_contact_change(NodeId peer, ContactState state);
   void handle_ownership_change();
   void handle_new_epoch() override;
@@ -108,7 +119,7 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
   void handle_store_obstacle() override;
   void handle_predecessor_abandonment(CustodyEntry& entry);
   void handle_pull_log_end(NodeId orbital_node);
-  void handle_status_update(const TransferStatus& status);
+
   void handle_transfer_commands(const std::vector<TransferId>& ids) override {
     executor_.handle_logged_commands(ids);
   }
@@ -157,6 +168,9 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
   CopyRebuilder rebuilder_{agent_.context, agent_.peers, agent_.ledger,
                            agent_.auditor, topology_,    replicator_};
   TransferFactory factory_{agent_.context};
+  GatewayRpc rpc_{agent_.context, agent_.router};
+  FleetReader fleet_{agent_.context, agent_.peers, rpc_, catalog_,
+                     std::bind_front(&CommandExecutor::apply_commands, &executor_)};
   DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
   EncodingQueue encoder_;
   PayloadPlanner payloads_;
@@ -200,20 +214,27 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
   ShardListServer shard_list_server_{agent_.context, agent_.router, shards_.get_object_store()};
   ShardIndexer shard_indexer_{agent_.context, shards_.get_object_store(),
                               std::bind_front(&GatewayRole::is_catalog_current, this)};
+  NewDiskRecord new_disk_{agent_.context, sources_};
+  PullUsageSurvey pull_usage_{agent_.context, agent_.ledger, catalog_, new_disk_, shards_, pulls_, fleet_};
   ShardCollector shard_collector_{agent_.context,
                                   agent_.peers,
-                                  agent_.ledger,
-                                  catalog_,
-                                  sources_,
                                   pulls_,
-                                  payloads_,
+                                  pull_usage_,
                                   shards_.get_object_store(),
                                   [this] { return is_catching_up(); },
                                   std::bind_front(&OutcomeReconciler::find_wait_reason, &reconciler_)};
   CommandExecutor executor_{agent_.ledger, catalog_, statuses_, command_log_,
                             std::bind_front(&GatewayRole::handle_predecessor_abandonment, this)};
   CommandDispatcher commands_;
-  FleetMirror mirror_;
+  FleetResponder responder_;
+  PullEventImporter event_importer_{agent_.context, agent_.peers, fleet_, catalog_, pulls_};
+  RequestForwarder forwarder_{agent_.context,
+                              agent_.peers,
+                              rpc_,
+                              factory_,
+                              {std::bind_front(&PullSource::submit_ground_request, &pulls_),
+                               std::bind_front(&GatewayRole::record_ground_refusal, this)}};
+  Timer command_review_timer_{agent_.context.loop, [this] { erase_obsolete_commands(); }};
   EtaCorrector eta_corrector_{agent_.context, agent_.peers, [this] {
                                 statuses_.schedule_updates();
                                 agent_.signals.broadcast_status();

@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kTickInterval = 5s;
 constexpr std::size_t kPolledNodesPerTick = 4;
-constexpr std::size_t kAnnouncedNodesPerTick = 32;
+constexpr std::size_t kInformedGatewaysPerTick = 2;
 constexpr std::size_t kNodesPerNotice = 256;
 constexpr Duration kOwnershipDelay = 100ms;
 // A gateway that has just started hears no other, and so takes itself for the owner of every node.
@@ -59,7 +59,7 @@ void LogMonitor::handle_log_end(const LogEnd& log) {
 }
 
 void LogMonitor::handle_gateway_contact(NodeId gateway) {
-  send_log_ends({gateway}, context_.cluster.list_nodes(Role::kOrbital));
+  send_log_ends(gateway, pulls_.list_loaded_nodes());
 }
 
 void LogMonitor::handle_ownership_change() {
@@ -72,18 +72,22 @@ std::vector<LogEnd> LogMonitor::list_log_ends(std::span<const NodeId> orbital_no
   for (const NodeId node : orbital_nodes) {
     logs.push_back(
         {node, archive_monitor_.get_receipt(format_log_key(Direction::kPush, context_.get_name(node)))});
-    logs.push_back({node, archive_monitor_.get_receipt(pulls_.get_log_key(node))});
+    if (pulls_.is_loaded(node))
+      logs.push_back({node, archive_monitor_.get_receipt(pulls_.get_log_key(node))});
   }
   return logs;
 }
 
-void LogMonitor::send_log_ends(const std::set<NodeId>& gateways, std::span<const NodeId> orbital_nodes) {
+void LogMonitor::send_log_ends(NodeId gateway, std::span<const NodeId> orbital_nodes) {
   for (std::size_t index = 0; index < orbital_nodes.size(); index += kNodesPerNotice) {
     LogNotice notice{
         list_log_ends(orbital_nodes.subspan(index, std::min(kNodesPerNotice, orbital_nodes.size() - index)))};
-    std::erase_if(notice.logs, [](const LogEnd& log) { return log.end.position.next_index == 0; });
-    if (notice.logs.empty()) continue;
-    for (const NodeId gateway : gateways) router_.send_message(gateway, notice);
+    std::erase_if(notice.logs, [&](const LogEnd& log) {
+      return log.end.position.next_index == 0 ||
+             (log.end.log.starts_with(kPullLogsKey) &&
+              !peers_.list_other_followers(log.orbital_node).contains(gateway));
+    });
+    if (!notice.logs.empty()) router_.send_message(gateway, notice);
   }
 }
 
@@ -98,13 +102,15 @@ void LogMonitor::update_owned_nodes() {
     pulls_.read_log(node);
   }
   owned_nodes_ = std::move(nodes);
+  pulls_.load_designated_logs();
 }
 
 void LogMonitor::handle_tick() {
   tick_timer_.arm_after(kTickInterval);
   if (archive_monitor_.get_obstacle()) return;
-  send_log_ends(peers_.get_open_gateways(),
-                take_next_nodes(owned_nodes_, announced_count_, kAnnouncedNodesPerTick));
+  const std::vector gateways(peers_.get_open_gateways().begin(), peers_.get_open_gateways().end());
+  for (const NodeId gateway : take_next_nodes(gateways, informed_count_, kInformedGatewaysPerTick))
+    send_log_ends(gateway, owned_nodes_);
   if (!std::exchange(is_polling_, true)) poll_logs();
 }
 

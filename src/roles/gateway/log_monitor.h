@@ -1,7 +1,8 @@
 // Keeps a gateway up to date with what other gateways append to the logs of orbital nodes, at a rate of store
 // requests that does not depend on the size of the fleet. See journal/log-notices.md.
 //
-// The gateway that appends a record sends it to the others. Three mechanisms repair the loss of that notice:
+// The gateway that appends a record sends it to the log's followers: all gateways for a publication log, and
+// the owner and its standby for a pull log. Three mechanisms repair the loss of that notice:
 // gateways exchange the ends of the logs, a node's new owner reads its logs, and each owner polls in turn.
 #pragma once
 
@@ -24,7 +25,7 @@ class LogMonitor {
 
  private:
   std::vector<LogEnd> list_log_ends(std::span<const NodeId> orbital_nodes);
-  void send_log_ends(const std::set<NodeId>& gateways, std::span<const NodeId> orbital_nodes);
+  void send_log_ends(NodeId gateway, std::span<const NodeId> orbital_nodes);
   void update_owned_nodes();
   void handle_tick();
   void poll_logs();
@@ -38,7 +39,7 @@ class LogMonitor {
   PullSource& pulls_;
   const MonotonicTime start_time_ = context_.get_time();
   std::vector<NodeId> owned_nodes_;  // Sorted.
-  std::size_t announced_count_ = 0;
+  std::size_t informed_count_ = 0;   // Of gateways.
   std::size_t polled_count_ = 0;
   bool is_polling_ = false;
   Timer ownership_timer_{context_.loop, [this] { update_owned_nodes(); }};

@@ -25,10 +25,13 @@ struct LogNotice {
   OBT_FIELDS(logs)
 };
 
-inline void broadcast_log_end(const PeerTable& peers, MessageRouter& router, LogEnd log) {
+inline void send_log_end(const PeerTable& peers, MessageRouter& router, const std::set<NodeId>& gateways,
+                         LogEnd log) {
   if (log.record.size() > kMaximumControlMessageBytes / 2) log.record.clear();
   const LogNotice notice{{std::move(log)}};
-  for (const NodeId gateway : peers.get_open_gateways()) router.send_message(gateway, notice);
+  for (const NodeId gateway : gateways) {
+    if (peers.is_open(gateway)) router.send_message(gateway, notice);
+  }
 }
 
 }  // namespace obt

@@ -12,6 +12,7 @@
 #include "custody/messaging/disk_monitor.h"
 #include "migration/archive_migration.h"
 #include "migration/journal_migration.h"
+#include "roles/common/command_checks.h"
 #include "roles/common/plan_issuer.h"
 #include "roles/gateway/gateway_role.h"
 #include "roles/node/heap_prefaulter.h"
@@ -115,30 +116,25 @@ class NodeEngine final : public Engine, private ArchiveListener {
     get_role<GatewayRole>("pull", "an archive node")
         .submit_data_set(orbital_node, request, std::move(callback), std::move(error_callback));
   }
-  DataSetList list_data_sets() override {
-    return get_role<GatewayRole>("status", "an archive node").get_pulls().list_data_sets();
-  }
-  void request_ticket(const TransferId& id) override {
-    get_role<GatewayRole>("abandon", "an archive node").get_pulls().request_ticket(id);
-  }
   void abandon_transfer(const Abandonment& request, StatusCallback callback,
                         ErrorCallback error_callback) override {
     get_endpoint("abandon").abandon_transfer(request, std::move(callback), std::move(error_callback));
   }
   void abandon_predecessors(const Abandonment& request, StatusCallback callback,
                             ErrorCallback error_callback) override {
-    const std::optional<TransferStatus> status = catalog_.find_status(request.id);
-    if (status && !is_final(status->state) && status->direction == Direction::kPush && !status->position) {
-      throw Error(
-          ErrorCode::kInvalidArgument,
-          "the position of push {} is not known, because its manifest has not arrived or is from release "
-          "0.2.0; abandon its predecessors by their ids",
-          to_string(request.id));
-    }
+    if (const std::optional<TransferStatus> status = catalog_.find_status(request.id);
+        status && !archive_monitor_)
+      require_position(*status);
     get_endpoint("abandon").abandon_predecessors(request, std::move(callback), std::move(error_callback));
   }
-  ShardUsageReader create_shard_usage_reader() override {
-    return get_role<GatewayRole>("rm", "an archive node").get_shard_collector().create_usage_reader();
+  FleetReader& get_fleet_reader() override {
+    return get_role<GatewayRole>("status", "an archive node").get_fleet_reader();
+  }
+  PullUsageSurvey& get_pull_usage() override {
+    return get_role<GatewayRole>("rm", "an archive node").get_pull_usage();
+  }
+  void import_pull_events(const std::function<void(bool)>& callback) override {
+    get_role<GatewayRole>("events", "an archive node").get_event_importer().import_events(callback);
   }
   void decommission_node(NodeId node, EventLoop::Completion completion) override {
     get_role<GatewayRole>("decommission", "an archive node").decommission_node(node, std::move(completion));

@@ -15,10 +15,10 @@
 
 namespace obt {
 
-struct DataSet;
+class FleetReader;
+class PullUsageSurvey;
 struct DataSetRequest;
 struct ShardListing;
-struct ShardUsage;
 
 struct EngineEnvironment {
   const ClusterConfig& cluster;
@@ -90,11 +90,10 @@ class Engine {
                            ErrorCallback error_callback) = 0;
   // Orbital nodes only. See shard_lister.h.
   virtual std::shared_ptr<const ShardListing> begin_shard_listing(const std::string& prefix) = 0;
-  // These three are for archive nodes only. See data_set.h. The status is that of the whole data set.
+  // Archive nodes only. See data_set.h. The status is that of the whole data set.
   virtual void submit_data_set(NodeId orbital_node, const std::shared_ptr<DataSetRequest>& request,
                                StatusCallback callback, ErrorCallback error_callback) = 0;
-  virtual std::vector<std::shared_ptr<const DataSet>> list_data_sets() = 0;
-  virtual void request_ticket(const TransferId& id) = 0;  // Commands apply only to pulls with tickets.
+
   // The status is final if this node can decide alone; otherwise its reason says that the request is pending.
   virtual void abandon_transfer(const Abandonment& request, StatusCallback callback,
                                 ErrorCallback error_callback) = 0;
@@ -112,8 +111,10 @@ class Engine {
   // The payload of a pending transfer. Throws kNotFound unless this node holds all of it. Null if it is
   // empty.
   virtual std::shared_ptr<PayloadReader> open_payload(const TransferId& id, const Content& content) = 0;
-  // Archive nodes only: see ShardCollector::create_usage_reader().
-  virtual std::function<ShardUsage()> create_shard_usage_reader() = 0;
+  // These three are for archive nodes only, and ask the other ones.
+  virtual FleetReader& get_fleet_reader() = 0;
+  virtual PullUsageSurvey& get_pull_usage() = 0;
+  virtual void import_pull_events(const std::function<void(bool)>& callback) = 0;  // See PullEventImporter.
   // Archive nodes only: see ArchiveMonitor::accept_store().
   virtual void accept_store(EventLoop::Completion completion) = 0;
   virtual bool is_store_rolled_back() const = 0;

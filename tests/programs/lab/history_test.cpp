@@ -4,6 +4,7 @@
 
 #include "programs/lab/simulated_fleet.h"
 #include "programs/lab/simulator/history_minimizer.h"
+#include "roles/gateway/fleet/fleet_reader.h"
 
 namespace obt {
 namespace {
@@ -220,11 +221,14 @@ event action=wipe time=8 node=sat-1 duration=1
 )");
   std::set<std::uint64_t> failed_counts;
   run_simulation(
-      simulation_case, {.inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
+      simulation_case, {.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
         if (context.get_time() < 25s) return;
-        for (const NodeId gateway : context.cluster.list_nodes(Role::kArchive))
-          failed_counts.insert(
-              nodes.at(gateway).get_engine().get_catalog().get_counts().by_state[TransferState::kFailed]);
+        for (const NodeId gateway : context.cluster.list_nodes(Role::kArchive)) {
+          nodes.at(gateway).get_engine().get_fleet_reader().collect_overview(
+              [&](RpcResult<FleetOverview> overview) {
+                failed_counts.insert(overview.reply.transfers.counts.by_state[TransferState::kFailed]);
+              });
+        }
       }});
   EXPECT_THAT(failed_counts, testing::ElementsAre(1));
 }

@@ -73,15 +73,36 @@ TEST_P(SimulatedCommandTest, AbandonmentSurvivesTheDiskOfTheOnlyGateway) {
   EXPECT_EQ(run_fleet().rows[0].state, RowState::kAbandoned);
 }
 
-TEST_P(SimulatedCommandTest, AbandonmentAtAPartitionedGatewayReachesTheOwner) {
+// The owner and its standby know a pull, but only the owner knows a pending push.
+TEST_P(SimulatedCommandTest, AbandonmentAtAPartitionedGatewayReachesTheOwnerOrIsRejected) {
   scenario.nodes.push_back({"archive-2", Role::kArchive});
   add_push(4 * kBytesPerSecond);
+  add_pull(kBytesPerSecond, 0s);
   add_pass(kStation, 3s, 5s);
   add_pass(kStation, 30s, 40s);
+  TransferId push_id;
+  std::vector<std::string> errors;
+  run_at(8s, kSatellite, [&](Engine& engine) {
+    push_id = engine.get_catalog().list_statuses({.direction = Direction::kPush}).statuses.at(0).id;
+  });
+  std::multiset<RowState> push_states;
   for (const NodeId gateway : {kArchive, kOtherArchive}) {
-    scenario.events = {{9s, kPartition, gateway, 60s}, {10s, kAbandon, gateway}};
-    EXPECT_EQ(run_fleet().rows[0].state, RowState::kAbandoned);
+    scenario.events = {{9s, kPartition, gateway, 60s}, {10s, kAbandon, gateway}, {10s, kAbandon, gateway}};
+    scenario.events.back().transfer_index = 1;
+    const Report report = run_fleet();
+    push_states.insert(report.rows[0].state);
+    EXPECT_EQ(report.rows[1].state, RowState::kAbandoned);
+    if (report.rows[0].state == RowState::kAbandoned) continue;
+    run_at(12s, gateway, [&](Engine& engine) {
+      if (engine.get_catalog().find_status(push_id)) return;
+      engine.abandon_transfer(
+          push_id, [](const TransferStatus&) { ADD_FAILURE(); },
+          [&](const Error& error) { errors.emplace_back(error.what()); });
+    });
+    run_fleet();
   }
+  EXPECT_EQ(push_states.count(RowState::kAbandoned), 1);
+  EXPECT_THAT(errors.at(0), testing::HasSubstr("is unreachable, and may know it"));
 }
 
 TEST_P(SimulatedCommandTest, CommandIsNotAcknowledgedWithoutTheStore) {

@@ -35,8 +35,11 @@ struct SimulatedStatusTest : SimulatedFleet {
   // Also expects the metrics to have the same problems.
   Problems list_problems(NodeId node) const {
     const auto get_name = [this](NodeId id) { return cluster->get_node(id).name; };
-    const Overview overview = build_overview(
-        {get_engine(node).get_snapshot(), list_roles(*cluster), get_name}, get_engine(node).get_catalog());
+    std::vector<std::string> names;
+    std::ranges::transform(cluster->list_nodes(Role::kOrbital), std::back_inserter(names), get_name);
+    const Overview overview =
+        build_overview({get_engine(node).get_snapshot(), list_roles(*cluster), get_name},
+                       create_transfer_digest(get_engine(node).get_catalog(), names));
     const std::string metrics = format_prometheus_metrics(overview, {}, {});
     Problems problems;
     for (const ProblemGroup& group : overview.problems.get_groups()) {
@@ -131,7 +134,8 @@ TEST_P(SimulatedStatusTest, NamesALateTransferAnOldSingleCopyAndAnEndingPlan) {
     const auto list_kinds_after = [this](Duration delay) {
       FleetView fleet{get_engine(kSatellite).get_snapshot(), list_roles(*cluster), [](NodeId) { return ""; }};
       fleet.snapshot.time += delay;
-      const Overview overview = build_overview(fleet, get_engine(kSatellite).get_catalog());
+      const Overview overview =
+          build_overview(fleet, create_transfer_digest(get_engine(kSatellite).get_catalog(), {}));
       Problems kinds;
       for (const ProblemGroup& group : overview.problems.get_groups()) kinds.insert(group.kind);
       return kinds;
@@ -179,7 +183,8 @@ TEST_P(SimulatedStatusTest, PushWithoutAManifestCanOnlyBeAbandoned) {
   checks[50s] = [this] {
     const FleetView fleet{get_engine(kArchive).get_snapshot(), list_roles(*cluster),
                           [](NodeId) { return ""; }};
-    const auto groups = build_overview(fleet, get_engine(kArchive).get_catalog()).problems.get_groups();
+    const auto groups = build_overview(fleet, create_transfer_digest(get_engine(kArchive).get_catalog(), {}))
+                            .problems.get_groups();
     const auto group = std::ranges::find(groups, "blocked_stream", &ProblemGroup::kind);
     ASSERT_NE(group, groups.end());
     EXPECT_THAT(group->examples.front().remedy, testing::StartsWith("No other push can replace"));

@@ -1,5 +1,6 @@
 // Restores of the store, and expired records, at exact points of a push's history.
 #include "programs/lab/simulated_fleet.h"
+#include "roles/gateway/fleet/fleet_reader.h"
 
 namespace obt {
 namespace {
@@ -99,13 +100,17 @@ TEST_P(SimulatedStoreFaultTest, IdleGatewaySoonReportsTheEndOfItsStoreOutage) {
   add_push(1000, 40s);
   simulation_case.device_faults = {{DeviceFaultType::kStoreOutage, kArchive, 5s, 18s}};
   std::set<Duration> listed_times;
-  options.inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
-    const NodeSnapshot snapshot = nodes.at(kArchive + 1).get_engine().get_snapshot();
-    for (const NodeSummary& summary : snapshot.nodes) {
-      for (const ProblemGroup& group : summary.problems) {
-        if (group.kind == "store_unavailable") listed_times.insert(context.get_time());
-      }
-    }
+  options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
+    nodes.at(kArchive + 1)
+        .get_engine()
+        .get_fleet_reader()
+        .collect_overview([&, time = context.get_time()](const RpcResult<FleetOverview>& overview) {
+          for (const NodeSummary& summary : overview.reply.summaries) {
+            for (const ProblemGroup& group : summary.problems) {
+              if (group.kind == "store_unavailable") listed_times.insert(time);
+            }
+          }
+        });
   };
   expect_all_visible();
   ASSERT_FALSE(listed_times.empty());

@@ -30,7 +30,11 @@ class StatusChecker {
         observed_.reply && row_.outcome.state != RowState::kRefused && row_.files.empty() &&
         run_.observation.final_statuses.contains(submitter) &&
         std::ranges::none_of(statuses, [](const NodeStatus& entry) { return is_final(entry.status->state); });
-    if (must_be_listed && std::ranges::find(statuses, submitter, &NodeStatus::node) == statuses.end() &&
+    // A gateway answers with the statuses of the other gateways too.
+    const auto answers_for_submitter = [&](const NodeStatus& entry) {
+      return run_.is_orbital(submitter) ? entry.node == submitter : !run_.is_orbital(entry.node);
+    };
+    if (must_be_listed && std::ranges::none_of(statuses, answers_for_submitter) &&
         !is_exempt(Limit::kForgottenFact, run_.find_submission_loss(row_index_)))
       return run_.scenario.get_node(submitter).name + " accepted it, and no longer lists it";
     return std::nullopt;

@@ -5,12 +5,24 @@
 #include "programs/lab/scenario_cluster.h"
 #include "programs/lab/simulator/durability_audit.h"
 #include "programs/lab/simulator/simulated_content.h"
+#include "roles/gateway/fleet/fleet_reader.h"
 #include "roles/gateway/pull/data_set.h"
 
 namespace obt {
 namespace {
 
 constexpr Duration kRetryInterval = 200ms;
+
+void find_status(SimulatedNode& node, const TransferId& id,
+                 const std::function<void(const std::optional<TransferStatus>&)>& callback) {
+  const std::optional<TransferStatus> status = node.get_engine().get_catalog().find_status(id);
+  if (status || node.find_archive() == nullptr) return callback(status);
+  node.get_engine().get_fleet_reader().find_transfers(
+      {.ids = {id}}, [=](const RpcResult<TransferSearch>& result) {
+        const auto& transfers = result.reply.transfers;
+        callback(transfers.contains(id) ? std::optional(transfers.at(id).status) : std::nullopt);
+      });
+}
 
 }  // namespace
 
@@ -81,14 +93,13 @@ void SimulatedClient::schedule_operator_actions() {
 void SimulatedClient::change_priority(const PriorityChange& change) {
   const std::optional<TransferStatus>& reply = context_.observation.transfers[change.row_index].reply;
   if (!reply) return;
-  send_command(change.node, fmt::format("sets the priority of {} to {}", reply->name, change.priority),
-               [this, &change, id = reply->id](Engine& engine, const Completion& completion,
-                                               const ErrorCallback& retry) {
-                 if (!engine.get_catalog().find_status(id)) return completion();
-                 engine.set_priority(id, change.priority,
-                                     create_acknowledgment_recorder(change.node, change.priority, completion),
-                                     retry);
-               });
+  send_command(
+      change.node, reply->id, fmt::format("sets the priority of {} to {}", reply->name, change.priority),
+      [this, &change, id = reply->id](Engine& engine, const Completion& completion,
+                                      const ErrorCallback& retry) {
+        engine.set_priority(id, change.priority,
+                            create_acknowledgment_recorder(change.node, change.priority, completion), retry);
+      });
 }
 
 void SimulatedClient::abandon_transfer(NodeId node, std::size_t row_index) {
@@ -100,7 +111,7 @@ void SimulatedClient::abandon_transfer(NodeId node, std::size_t row_index) {
 }
 
 void SimulatedClient::abandon_transfer(NodeId node, const TransferStatus& status) {
-  send_command(node, "abandons " + status.name,
+  send_command(node, status.id, "abandons " + status.name,
                [=, this](Engine& engine, const Completion& completion, const ErrorCallback& retry) {
                  engine.abandon_transfer(
                      status.id, create_acknowledgment_recorder(node, std::nullopt, completion), retry);
@@ -112,7 +123,7 @@ void SimulatedClient::abandon_transfer(NodeId node, const TransferStatus& status
 }
 
 void SimulatedClient::abandon_predecessors(NodeId node, const TransferStatus& status) {
-  send_command(node, "abandons the predecessors of " + status.name,
+  send_command(node, status.id, "abandons the predecessors of " + status.name,
                [=, this](Engine& engine, const Completion& completion, const ErrorCallback& retry) {
                  engine.abandon_predecessors(
                      status.id,
@@ -169,21 +180,28 @@ Engine::StatusCallback SimulatedClient::create_acknowledgment_recorder(NodeId no
   };
 }
 
-void SimulatedClient::send_command(NodeId node, const std::string& description,
+// Like the API, it first looks the transfer up.
+void SimulatedClient::send_command(NodeId node, const TransferId& id, const std::string& description,
                                    const TransferCommandCall& call) {
   send_request(node, [=, this](SimulatedNode& target, const Completion& completion) {
     spdlog::info("client {}", description);
-    const ErrorCallback retry = [=, this](const Error& error) {
-      spdlog::info("client will repeat its request: {}", error.what());
+    const ErrorCallback handle_error = [=, this](const Error& error) {
+      const bool is_repeated = error.get_code() == ErrorCode::kUnavailable;
+      spdlog::info("{}: {}", is_repeated ? "client will repeat its request" : "that was rejected",
+                   error.what());
       completion();
-      context_.scheduler.schedule_after(kRetryInterval, [=, this] { send_command(node, description, call); });
+      if (is_repeated)
+        context_.scheduler.schedule_after(kRetryInterval,
+                                          [=, this] { send_command(node, id, description, call); });
     };
-    try {
-      call(target.get_engine(), completion, retry);
-    } catch (const Error& error) {
-      spdlog::info("that was rejected: {}", error.what());
-      completion();
-    }
+    find_status(target, id, [=, &target](const std::optional<TransferStatus>& status) {
+      try {
+        if (!status) throw Error(ErrorCode::kNotFound, "the transfer is not known");
+        call(target.get_engine(), completion, handle_error);
+      } catch (const Error& error) {
+        handle_error(error);
+      }
+    });
   });
 }
 
@@ -267,9 +285,8 @@ void SimulatedClient::submit_data_set(SimulatedNode& node, std::size_t row_index
   };
   const auto handle_reply = [=, &node](const TransferStatus&) {
     if (request->repeated_ids.empty()) return callback(describe_waiting_pull(request->data_set, 0, *shard));
-    const std::optional<TransferStatus> pull =
-        node.get_engine().get_catalog().find_status(request->repeated_ids.at(0));
-    pull ? callback(*pull) : retry();
+    find_status(node, request->repeated_ids.at(0),
+                [=](const std::optional<TransferStatus>& pull) { pull ? callback(*pull) : retry(); });
   };
   node.get_loop().submit_work(WorkLane::kRequest, put_list,
                               [=, this, &node](const std::optional<Error>& error) {

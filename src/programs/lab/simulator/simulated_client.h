@@ -39,7 +39,8 @@ class SimulatedClient {
   Engine::StatusCallback create_acknowledgment_recorder(NodeId node, std::optional<std::int32_t> priority,
                                                         const Completion& completion);
   // Repeats `call` while its outcome is unknown. An Error that it throws is a rejection.
-  void send_command(NodeId node, const std::string& description, const TransferCommandCall& call);
+  void send_command(NodeId node, const TransferId& id, const std::string& description,
+                    const TransferCommandCall& call);
   void submit_pull(SimulatedNode& node, std::size_t row_index, const Engine::StatusCallback& callback);
   void submit_data_set(SimulatedNode& node, std::size_t row_index, const Engine::StatusCallback& callback);
   void submit_push(SimulatedNode& node, std::size_t row_index, const Engine::StatusCallback& callback);

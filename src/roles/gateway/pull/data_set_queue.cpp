@@ -24,17 +24,29 @@ std::string format_data_sets_record(NodeId orbital_node) { return fmt::format("d
 
 }  // namespace
 
-DataSetQueue::DataSetQueue(CustodyStore& local_store, Catalog& catalog, NodeId orbital_node)
-    : local_store_(local_store), catalog_(catalog), orbital_node_(orbital_node) {
+void DataSetQueue::restore_state() {
   for (auto& [data_set, epoch] :
-       read_node_record<std::vector<StoredDataSet>>(local_store, format_data_sets_record(orbital_node)))
-    set_data_set(entries_.emplace_back(Entry{.epoch = epoch}), std::move(data_set));
-  has_changed_ = false;
+       read_node_record<std::vector<StoredDataSet>>(local_store_, format_data_sets_record(orbital_node_)))
+    entries_.push_back({std::make_shared<DataSet>(std::move(data_set)), epoch});
+}
+
+void DataSetQueue::erase_state() {
+  has_changed_ |= !std::exchange(entries_, {}).empty();
+  store_state();
+}
+
+bool DataSetQueue::contains(const TransferId& data_set_id) const {
+  return std::ranges::any_of(entries_,
+                             [&](const Entry& entry) { return entry.data_set->request.id == data_set_id; });
+}
+
+std::uint64_t DataSetQueue::count_waiting_pulls() const {
+  std::uint64_t count = 0;
+  for (const Entry& entry : entries_) count += entry.data_set->indices.count_bytes();
+  return count;
 }
 
 void DataSetQueue::set_data_set(Entry& entry, DataSet data_set) {
-  catalog_.update_waiting_pull_count(entry.data_set ? entry.data_set->indices.count_bytes() : 0,
-                                     data_set.indices.count_bytes());
   entry.data_set = std::make_shared<DataSet>(std::move(data_set));
   has_changed_ = true;
 }

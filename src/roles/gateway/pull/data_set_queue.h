@@ -16,13 +16,19 @@ class DataSetQueue {
   // How many more tickets the stream of a data set should have. SIZE_MAX: another request waits behind it.
   using DemandReader = std::function<std::size_t(const DataSet&)>;
 
-  DataSetQueue(CustodyStore& local_store, Catalog& catalog, NodeId orbital_node);
+  DataSetQueue(CustodyStore& local_store, NodeId orbital_node)
+      : local_store_(local_store), orbital_node_(orbital_node) {}
+
+  void restore_state();  // At start-up.
+  void erase_state();
 
   // These two apply the log. Its epoch tells which data sets a restored store has lost.
   void apply_record(const PullRecord& record, std::uint64_t epoch);
   void store_state();
 
   bool empty() const { return entries_.empty(); }
+  bool contains(const TransferId& data_set_id) const;
+  std::uint64_t count_waiting_pulls() const;
   DataSetList list_data_sets() const;
   std::vector<DataSet> list_unlogged_data_sets(std::uint64_t epoch) const;
   // Makes the pull and its predecessors due. Returns false if no data set has the pull.
@@ -39,7 +45,7 @@ class DataSetQueue {
   void set_data_set(Entry& entry, DataSet data_set);
 
   CustodyStore& local_store_;
-  Catalog& catalog_;
+
   NodeId orbital_node_;
   std::vector<Entry> entries_;  // In the order of the log.
   bool has_changed_ = false;

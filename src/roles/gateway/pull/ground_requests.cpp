@@ -21,21 +21,28 @@ bool is_outdated(const TransferStatus& pull, const Manifest& request,
   return pull.content ? pull.content->sha256 != shard_sha256 : pull.state == TransferState::kVisible;
 }
 
-void GroundRequests::add_request(Manifest manifest, const Submission& submission, StatusCallback callback,
-                                 ErrorCallback error_callback, std::shared_ptr<DataSetRequest> data_set) {
-  requests_.push_back({{.request = std::move(manifest)},
-                       submission,
-                       std::move(callback),
-                       std::move(error_callback),
-                       loop_.get_time(),
-                       operation_count_ + 1,
-                       std::move(data_set)});
+Error make_unconfirmed_error(const GroundRequest& request, std::string_view cause) {
+  TransferId pull_id = request.manifest.id;
+  if (request.data_set) ++pull_id.nonce;  // Its first pull.
+  return {ErrorCode::kUnavailable,
+          "the archive's store has not confirmed the request ({}), but may have it; {}", cause,
+          request.submission.idempotency_key.empty()
+              ? "once the store works, check with: obt status " + to_string(pull_id)
+              : "repeat it with the same idempotency key"};
+}
+
+Error make_batch_error() {
+  return {ErrorCode::kUnavailable, "an earlier item of the batch was not accepted"};
+}
+
+void GroundRequests::add_request(GroundRequest request) {
+  requests_.push_back({std::move(request), "", loop_.get_time(), operation_count_ + 1});
   expiry_timer_.arm_after(kStoreTimeout);
 }
 
 bool GroundRequests::has_single_request(const std::string& stream) const {
   return std::ranges::any_of(requests_, [&](const Request& request) {
-    return !request.data_set && request.ticket.request.stream == stream;
+    return !request.data_set && request.manifest.stream == stream;
   });
 }
 
@@ -49,7 +56,7 @@ void GroundRequests::resolve_keys(std::size_t limit, const GroundDestination& de
   if (last_complete_operation_ == 0) return;  // The log's name may still change.
   std::map<TransferId, Submission> submissions;
   for (const Request& request : requests_ | std::views::take(2 * limit)) {
-    if (request.awaits_resolution()) submissions[request.ticket.request.id] = request.submission;
+    if (request.awaits_resolution()) submissions[request.manifest.id] = request.submission;
   }
   if (submissions.empty()) return;
   is_resolving_ = true;
@@ -77,14 +84,13 @@ void GroundRequests::resolve_keys(std::size_t limit, const GroundDestination& de
 
 void GroundRequests::apply_resolutions(std::map<TransferId, KeyResolution> resolutions) {
   for (Request& request : requests_) {
-    auto resolution = resolutions.extract(request.ticket.request.id);
+    auto resolution = resolutions.extract(request.manifest.id);
     if (!resolution) continue;
     request.resolution = std::move(resolution.mapped());
     // If an uncertain append has logged the request, its id must stay until apply_ticket() has seen it.
-    if (request.resolution->transfer && request.resolution->transfer->id == request.ticket.request.id)
-      continue;
-    request.ticket.idempotency_key = request.resolution->new_key;
-    request.ticket.request.id = embed_key_hash(request.ticket.request.id, request.ticket.idempotency_key);
+    if (request.resolution->transfer && request.resolution->transfer->id == request.manifest.id) continue;
+    request.stored_key = request.resolution->new_key;
+    request.manifest.id = embed_key_hash(request.manifest.id, request.stored_key);
   }
   if (!last_error_) progress_time_ = loop_.get_time();
   schedule_proposal_();
@@ -105,9 +111,24 @@ void GroundRequests::discard_stale_resolutions() {
 
 std::optional<TransferStatus> GroundRequests::find_repeated_pull(const Request& request) const {
   if (!request.resolution || !request.resolution->transfer ||
-      is_outdated(*request.resolution->transfer, request.ticket.request, request.submission.shard_sha256))
+      is_outdated(*request.resolution->transfer, request.manifest, request.submission.shard_sha256))
     return std::nullopt;
   return request.resolution->transfer;
+}
+
+// Another gateway may have logged a forwarded request before it fell silent. A key shows that by itself.
+bool GroundRequests::answer_logged_request(const Request& request) {
+  if (!request.submission.idempotency_key.empty()) return false;
+  const TransferId& id = request.manifest.id;
+  if (!request.data_set) {
+    if (!is_logged_(id)) return false;
+    statuses_.reply_when_durable(id, request.callback);
+  } else {
+    if (!is_logged_(id) && !is_logged_({id.creation_ms, id.nonce + 1})) return false;
+    loop_.schedule_callback(loop_.get_time(),
+                            std::bind_front(request.callback, describe_manifest(request.manifest)));
+  }
+  return true;
 }
 
 std::vector<IssuedTicket> GroundRequests::propose_tickets(
@@ -120,12 +141,17 @@ std::vector<IssuedTicket> GroundRequests::propose_tickets(
   }
   std::vector<IssuedTicket> tickets;
   std::set<std::string> keys;
+  std::set<TransferId> ids;
   std::map<std::string, bool> open_streams;  // false: its remaining requests wait for a later proposal.
   for (auto request = requests_.begin(); request != requests_.end() && tickets.size() < limit;) {
-    const std::string& stream = request->ticket.request.stream;
+    if (answer_logged_request(*request)) {
+      request = requests_.erase(request);
+      continue;
+    }
+    const std::string& stream = request->manifest.stream;
     const std::optional<TransferStatus> pull = find_repeated_pull(*request);
     const bool lacks_content = pull && request->submission.shard_sha256 && !pull->content &&
-                               !is_final(pull->state) && pull->name == request->ticket.request.name &&
+                               !is_final(pull->state) && pull->name == request->manifest.name &&
                                pull->reason.code != ReasonCode::kAbandonmentRequested;
     if (pull && last_complete_operation_ >= request->first_operation && !lacks_content) {
       statuses_.reply_when_durable(pull->id, request->callback);
@@ -149,9 +175,10 @@ std::vector<IssuedTicket> GroundRequests::propose_tickets(
     }
     if (!request->wait_reason.empty()) wait_timer_.arm_at(request->submission_time + kPredecessorTimeout);
     const bool repeats_proposed_request =
-        request->resolution &&
-        std::ranges::any_of(request->resolution->unused_keys,
-                            [&](const std::string& key) { return keys.contains(key); });
+        !ids.insert(request->manifest.id).second ||
+        (request->resolution &&
+         std::ranges::any_of(request->resolution->unused_keys,
+                             [&](const std::string& key) { return keys.contains(key); }));
     is_open->second = is_open->second && !pull && request->wait_reason.empty() &&
                       !request->awaits_resolution() && !repeats_proposed_request;
     // The keys of a data set are resolved against the log alone, so it shares no record with other requests.
@@ -160,8 +187,8 @@ std::vector<IssuedTicket> GroundRequests::propose_tickets(
     if (request->is_proposed && request->data_set) {
       data_sets.push_back(request->data_set);
     } else if (request->is_proposed) {
-      keys.insert(request->ticket.idempotency_key);
-      tickets.push_back(request->ticket);
+      keys.insert(request->stored_key);
+      tickets.push_back({.request = request->manifest, .idempotency_key = request->stored_key});
     }
     ++request;
   }
@@ -172,7 +199,7 @@ std::vector<IssuedTicket> GroundRequests::propose_tickets(
 void GroundRequests::expire_waiting_requests() {
   std::map<std::string, std::string> reasons;  // By stream.
   for (Request& request : std::exchange(requests_, {})) {
-    const std::string& stream = request.ticket.request.stream;
+    const std::string& stream = request.manifest.stream;
     if (const MonotonicTime expiry = request.submission_time + kPredecessorTimeout;
         !request.wait_reason.empty()) {
       if (expiry <= loop_.get_time()) {
@@ -201,7 +228,7 @@ bool GroundRequests::apply_ticket(const IssuedTicket& ticket) {
   if (!requests_.empty()) logged_keys_.insert(ticket.idempotency_key);
   const TransferId& id = ticket.request.id;
   const auto request =
-      std::ranges::find(requests_, id, [](const Request& other) { return other.ticket.request.id; });
+      std::ranges::find(requests_, id, [](const Request& other) { return other.manifest.id; });
   if (request == requests_.end()) return false;
   statuses_.reply_when_durable(id, request->callback);
   requests_.erase(request);
@@ -210,7 +237,7 @@ bool GroundRequests::apply_ticket(const IssuedTicket& ticket) {
 
 bool GroundRequests::apply_data_set(const DataSet& data_set) {
   const auto request = std::ranges::find(requests_, data_set.request.id,
-                                         [](const Request& other) { return other.ticket.request.id; });
+                                         [](const Request& other) { return other.manifest.id; });
   if (request == requests_.end()) return false;
   request->data_set->data_set = data_set;
   loop_.schedule_callback(loop_.get_time(),
@@ -245,23 +272,14 @@ void GroundRequests::reject_requests() {
 void GroundRequests::reject_request(const Request& request, bool may_be_logged) {
   const std::string cause =
       last_error_ ? last_error_->what() : fmt::format("no reply within {} s", to_seconds(kStoreTimeout));
-  const bool has_key = !request.submission.idempotency_key.empty();
-  if (has_key || may_be_logged) {
-    TransferId pull_id = request.ticket.request.id;
-    if (request.data_set) ++pull_id.nonce;  // Its first pull.
-    return request.error_callback(
-        {ErrorCode::kUnavailable,
-         "the archive's store has not confirmed the request ({}), but may have it; {}", cause,
-         has_key ? "repeat it with the same idempotency key"
-                 : "once the store works, check with: obt status " + to_string(pull_id)});
-  }
+  if (!request.submission.idempotency_key.empty() || may_be_logged)
+    return request.error_callback(make_unconfirmed_error(request, cause));
   if (request.submission.has_batch_failed && std::exchange(*request.submission.has_batch_failed, true))
-    return request.error_callback({ErrorCode::kUnavailable, "an earlier item of the batch was not accepted"});
-  TransferStatus status = describe_manifest(request.ticket.request);
+    return request.error_callback(make_batch_error());
+  TransferStatus status = describe_manifest(request.manifest);
   status.state = TransferState::kRefused;
   status.reason = {ReasonCode::kStoreUnavailable, "the archive's store cannot record the request: " + cause};
-  statuses_.publish_final_status(status, loop_.get_wall_time());
-  statuses_.reply_when_durable(status.id, request.callback);
+  request.callback(status);
 }
 
 }  // namespace obt

@@ -12,22 +12,41 @@ namespace obt {
 bool is_outdated(const TransferStatus& pull, const Manifest& request,
                  const std::optional<Sha256Digest>& shard_sha256);
 
+// A user's pull, or data set.
+struct GroundRequest {
+  Manifest manifest;
+  Submission submission;
+  // A refusal without final_time is not recorded yet: only the gateway that took the request knows whether
+  // another one has had it too.
+  StatusCallback callback;
+  ErrorCallback error_callback;
+  std::shared_ptr<DataSetRequest> data_set;
+  bool may_be_logged = false;  // By an earlier proposal of any gateway.
+};
+
+Error make_unconfirmed_error(const GroundRequest& request, std::string_view cause);
+Error make_batch_error();
+
 // Every request is answered once the store has made no progress for kStoreTimeout.
 class GroundRequests {
  public:
-  // Returns a pull that the gateway lists in the stream, and that has no ticket.
+  // Returns a pull of the stream that has no ticket.
   using PullFinder = std::function<std::optional<TransferId>(const std::string& stream)>;
 
-  GroundRequests(EventLoop& loop, StatusPublisher& statuses, const Catalog& catalog,
+  // Whether the applied records have a pull or a data set with that id.
+  using LogLookup = std::function<bool(const TransferId&)>;
+
+  GroundRequests(EventLoop& loop, StatusPublisher& statuses, const Catalog& catalog, LogLookup is_logged,
                  std::function<void()> schedule_proposal)
       : loop_(loop),
         statuses_(statuses),
         catalog_(catalog),
+        is_logged_(std::move(is_logged)),
         schedule_proposal_(std::move(schedule_proposal)) {}
 
   // The caller then schedules a read of the log.
-  void add_request(Manifest manifest, const Submission& submission, StatusCallback callback,
-                   ErrorCallback error_callback, std::shared_ptr<DataSetRequest> data_set);
+  void add_request(GroundRequest request);
+  bool is_idle() const { return requests_.empty() && !is_resolving_; }
   bool has_single_request(const std::string& stream) const;
   void begin_operation() { ++operation_count_; }
   void record_log_end() { last_complete_operation_ = operation_count_; }
@@ -46,18 +65,13 @@ class GroundRequests {
   void record_store_result(const std::optional<Error>& error);
 
  private:
-  struct Request {
-    IssuedTicket ticket;
-    Submission submission;
-    StatusCallback callback;
-    ErrorCallback error_callback;
+  struct Request : GroundRequest {
+    std::string stored_key;  // The idempotency key of its ticket.
     MonotonicTime submission_time;
-    std::uint64_t first_operation = 0;         // The first one that starts after the submission.
-    std::shared_ptr<DataSetRequest> data_set;  // Its keys are resolved just before the append.
-    std::optional<KeyResolution> resolution;
-    std::string wait_reason;  // Set while it waits for an earlier pull.
+    std::uint64_t first_operation = 0;        // The first one that starts after the submission.
+    std::optional<KeyResolution> resolution;  // The keys of a data set are resolved just before the append.
+    std::string wait_reason;                  // Set while it waits for an earlier pull.
     bool is_proposed = false;
-    bool may_be_logged = false;  // By an earlier proposal.
 
     bool awaits_resolution() const { return !submission.idempotency_key.empty() && !resolution && !data_set; }
   };
@@ -66,6 +80,7 @@ class GroundRequests {
   void discard_stale_resolutions();
   void apply_resolutions(std::map<TransferId, KeyResolution> resolutions);
   std::optional<TransferStatus> find_repeated_pull(const Request& request) const;
+  bool answer_logged_request(const Request& request);
   void expire_waiting_requests();
   void expire_requests();
   void reject_requests();
@@ -74,6 +89,7 @@ class GroundRequests {
   EventLoop& loop_;
   StatusPublisher& statuses_;
   const Catalog& catalog_;
+  LogLookup is_logged_;
   std::function<void()> schedule_proposal_;
   bool is_resolving_ = false;
   std::set<std::string> logged_keys_;  // Of the tickets that were applied after a resolution may have begun.

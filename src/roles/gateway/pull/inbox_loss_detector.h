@@ -36,6 +36,11 @@ class InboxLossDetector {
         orbital_node_(orbital_node.id),
         node_name_(orbital_node.name) {}
 
+  void restore_state() {
+    checked_index_ = read_node_record<std::uint64_t>(local_store_, record_name_);
+  }  // At start-up.
+  bool is_reading() const { return is_reading_; }
+
   // Each one gets a search: the node's process, and whether its history is known.
   using SearchKey = std::pair<BootId, bool>;
 
@@ -93,7 +98,7 @@ class InboxLossDetector {
   const std::string markers_key_ = fmt::format("inbox_searches/{}", orbital_node_);
   const std::string record_name_ = fmt::format("inbox_checked_index/{}", orbital_node_);
   // Each outcome before this record was checked, or came from the process that was reporting.
-  std::uint64_t checked_index_ = read_node_record<std::uint64_t>(local_store_, record_name_);
+  std::uint64_t checked_index_ = 0;
   std::uint64_t last_inherited_ticket_ = 0;  // An earlier process may have published the tickets up to it.
   bool has_inherited_outcome_ = false;       // Of such a ticket, and no search covers it yet.
   std::deque<Search> searches_;              // The first one runs.

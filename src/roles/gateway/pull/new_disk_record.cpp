@@ -23,9 +23,9 @@ NewDiskRecord::NewDiskRecord(NodeContext& context, SourceTracker& sources)
   });
 }
 
-NodeId NewDiskRecord::find_unheard_node() const {
-  const auto node = std::ranges::find_if(state_.unheard_nodes, [this](NodeId candidate) {
-    return context_.is_orbital(candidate) && !context_.policy->is_decommissioned(candidate);
+NodeId NewDiskRecord::find_unheard_node(std::span<const NodeId> nodes) const {
+  const auto node = std::ranges::find_if(state_.unheard_nodes, [&](NodeId candidate) {
+    return std::ranges::count(nodes, candidate) > 0 && !context_.policy->is_decommissioned(candidate);
   });
   return node == state_.unheard_nodes.end() ? kNoNode : *node;
 }

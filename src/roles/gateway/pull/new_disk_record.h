@@ -11,7 +11,8 @@ class NewDiskRecord {
   NewDiskRecord(NodeContext& context, SourceTracker& sources);
 
   WallTime get_creation_time() const { return state_.creation_time; }
-  NodeId find_unheard_node() const;  // kNoNode if each has been heard, removed or decommissioned.
+  // kNoNode if each of `nodes` has been heard or decommissioned.
+  NodeId find_unheard_node(std::span<const NodeId> nodes) const;
 
  private:
   struct State {

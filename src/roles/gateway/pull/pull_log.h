@@ -2,7 +2,7 @@
 #pragma once
 
 #include "archive/object_store/record_log.h"
-#include "archive/status/reason.h"
+#include "archive/status/transfer_status.h"
 #include "format/manifest/manifest.h"
 
 namespace obt {
@@ -71,13 +71,14 @@ struct PullRecord {
   std::map<TransferId, std::uint64_t> found_sequences;
   std::vector<DataSet> data_sets;                     // They follow `tickets` in their streams.
   std::map<TransferId, std::uint64_t> data_set_ends;  // Their indices below these have ended their wait.
+  std::vector<TransferStatus> refusals;  // Of pushes and pulls that were refused at their submission.
 
   bool empty() const {
     return tickets.empty() && outcomes.empty() && lost_ids.empty() && final_tickets.empty() &&
-           found_sequences.empty() && data_sets.empty() && data_set_ends.empty();
+           found_sequences.empty() && data_sets.empty() && data_set_ends.empty() && refusals.empty();
   }
   OBT_FIELDS(kRetiredField<std::uint64_t>, tickets, last_requests, outcomes, lost_ids, final_tickets,
-             kRetiredField<std::vector<TransferId>>, found_sequences, data_sets, data_set_ends)
+             kRetiredField<std::vector<TransferId>>, found_sequences, data_sets, data_set_ends, refusals)
 };
 
 }  // namespace obt

@@ -58,12 +58,14 @@ NodeId PullLogLocator::find_node(const std::string& key, std::uint64_t known_cou
     const std::optional<Bytes> bytes = log.read_record(index);
     if (!bytes) break;
     const auto record = decode_record<PullRecord>(key, *bytes);
-    if (record.tickets.empty() && record.outcomes.empty() && record.data_sets.empty()) continue;
-    const Manifest& request = !record.tickets.empty()    ? record.tickets.back().request
-                              : !record.outcomes.empty() ? record.outcomes.back().request
-                                                         : record.data_sets.back().request;
+    const NodeId node = !record.tickets.empty()     ? record.tickets.back().request.orbital_node
+                        : !record.outcomes.empty()  ? record.outcomes.back().request.orbital_node
+                        : !record.data_sets.empty() ? record.data_sets.back().request.orbital_node
+                        : !record.refusals.empty()  ? record.refusals.back().orbital_node
+                                                    : kNoNode;
+    if (node == kNoNode) continue;
     const std::scoped_lock lock(mutex_);
-    return cached_nodes_[cache_key] = request.orbital_node;
+    return cached_nodes_[cache_key] = node;
   }
   return kNoNode;
 }

@@ -1,5 +1,7 @@
 #include "roles/gateway/pull/pull_source.h"
 
+#include <ranges>
+
 #include "archive/recovery/messages.h"
 #include "custody/ledger/bundle_receiver.h"
 #include "custody/ledger/custody_policy.h"
@@ -8,7 +10,11 @@ namespace obt {
 namespace {
 
 constexpr Duration kReportWaitInterval = 5s;
-constexpr Duration kDataSetReviewInterval = 10s;
+constexpr Duration kNodeReviewInterval = 10s;
+constexpr Duration kUnloadDelay = 15s;
+constexpr Duration kSharingDelay = 500ms;  // Most requests have a ticket by then.
+constexpr std::size_t kSharedRequestsPerMessage = 32;
+constexpr std::size_t kMaximumRefusalBytes = 4 * kKibibyte;
 constexpr Duration kReplyVerificationTime = 100ms;
 
 }  // namespace
@@ -18,7 +24,8 @@ PullSource::NodePulls::NodePulls(PullSource& source, NodeId orbital_node)
              source.shards_, source, source.locator_, source.shard_lists_, orbital_node),
       loss_detector(source.context_.loop, source.router_, source.catalog_, issuer.get_follower().get_log(),
                     issuer.get_book(), source.context_.store, source.locator_,
-                    source.context_.cluster.get_node(orbital_node)) {}
+                    source.context_.cluster.get_node(orbital_node)),
+      use_time(source.context_.get_time()) {}
 
 PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                        ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog,
@@ -47,39 +54,86 @@ PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& ro
     if (context_.is_orbital(entry.orbital_node)) finalize_content(entry);
   });
   offers_.sent_observers.add_observer(std::bind_front(&PullSource::confirm_offers, this));
-  data_set_timer_.arm_after(kDataSetReviewInterval);
+  review_timer_.arm_after(kNodeReviewInterval);
 }
 
 PullSource::NodePulls& PullSource::get_node(NodeId orbital_node) {
   return nodes_.try_emplace(orbital_node, *this, orbital_node).first->second;
 }
 
+PullSource::NodePulls& PullSource::use_node(NodeId orbital_node) {
+  NodePulls& node = get_node(orbital_node);
+  node.use_time = context_.get_time();
+  return node;
+}
+
+void PullSource::load_designated_logs() {
+  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
+    if (peers_.is_designated_follower(context_.self, node)) get_node(node);
+  }
+}
+
+bool PullSource::is_followed(NodeId orbital_node) const {
+  return is_loaded(orbital_node) || peers_.is_designated_follower(context_.self, orbital_node);
+}
+
 void PullSource::restore_state() {
-  for (const NodeId orbital_node : context_.cluster.list_nodes(Role::kOrbital)) get_node(orbital_node);
+  load_designated_logs();
   context_.store.visit_records(RecordTable::kPull, [this](ByteView encoded_key, ByteView value) {
     const auto key = decode_value<PullLogRecordKey>(encoded_key);
-    if (nodes_.contains(key.orbital_node))
+    if (context_.is_orbital(key.orbital_node))
       get_node(key.orbital_node).issuer.restore_record(key.stream, value);
   });
   for (const auto& [id, entry] : ledger_.get_entries()) {
     const std::uint64_t number = shards_.get_ticket_number(id);
-    if (number > 0 && nodes_.contains(entry.orbital_node))
+    if (number > 0 && context_.is_orbital(entry.orbital_node))
       get_node(entry.orbital_node).issuer.restore_ticket(entry, number);
+  }
+  for (auto& [orbital_node, node] : nodes_) {
+    node.is_initial = true;
+    if (node.issuer.get_follower().get_position() == LogPosition()) continue;
+    node.issuer.restore_data_sets();
+    node.loss_detector.restore_state();
   }
 }
 
-void PullSource::submit_ground_request(Manifest request, const Submission& submission,
-                                       StatusCallback callback, ErrorCallback error_callback,
-                                       std::shared_ptr<DataSetRequest> data_set) {
-  if (ledger_.get_entries().size() >= kMaximumEntryCount) {
-    throw Error(ErrorCode::kUnavailable, "this node has reached its limit of {} pending transfers",
-                kMaximumEntryCount);
+void PullSource::submit_ground_request(GroundRequest request) {
+  if (!context_.is_orbital(request.manifest.orbital_node)) {
+    throw Error(ErrorCode::kInvalidArgument, "{} is not an orbital node in the cluster file of {}",
+                context_.get_name(request.manifest.orbital_node), context_.get_name(context_.self));
   }
-  request.signer = context_.self;  // It travels only in the log and in offers, so it needs no signature.
-  if (data_set) data_set->data_set.request = request;
-  TicketIssuer& issuer = get_node(request.orbital_node).issuer;
-  issuer.submit_ground_request(std::move(request), submission, std::move(callback), std::move(error_callback),
-                               std::move(data_set));
+  if (ledger_.get_entries().size() >= kMaximumEntryCount) {
+    throw Error(ErrorCode::kUnavailable, "{} has reached its limit of {} pending transfers",
+                context_.get_name(context_.self), kMaximumEntryCount);
+  }
+  request.manifest.signer =
+      context_.self;  // It travels only in the log and in offers, so it needs no signature.
+  if (request.data_set) request.data_set->data_set.request = request.manifest;
+  TicketIssuer& issuer = use_node(request.manifest.orbital_node).issuer;
+  issuer.submit_ground_request(std::move(request));
+}
+
+// An orbital node repeats its refusal until it gets the final notice.
+void PullSource::record_refusal(TransferStatus refusal) {
+  refusal.idempotency_key.clear();
+  if (refusal.state != TransferState::kRefused || !refusal.final_time ||
+      !context_.is_orbital(refusal.orbital_node) || ledger_.find_entry(refusal.id) != nullptr ||
+      encode_tagged(refusal).size() > kMaximumRefusalBytes)
+    return;
+  TicketIssuer& issuer = use_node(refusal.orbital_node).issuer;
+  if (!catalog_.has_final_status(refusal.id)) {
+    statuses_.publish_final_status(refusal, *refusal.final_time);
+    issuer.add_refusal(refusal);
+  } else if (!issuer.has_unlogged_refusal(refusal.id)) {
+    statuses_.send_final_notice(refusal.orbital_node, refusal.id);
+  }
+}
+
+void PullSource::handle_refusal(const TransferStatus& refusal) {
+  if (!refusal.final_time || ledger_.find_entry(refusal.id) != nullptr) return;
+  if (catalog_.has_final_status(refusal.id))
+    return statuses_.send_final_notice(refusal.orbital_node, refusal.id);
+  statuses_.publish_final_status(refusal, *refusal.final_time);
 }
 
 DataSetList PullSource::list_data_sets() const {
@@ -89,16 +143,75 @@ DataSetList PullSource::list_data_sets() const {
   return data_sets;
 }
 
-void PullSource::request_ticket(const TransferId& id) {
-  for (auto& [orbital_node, node] : nodes_) {
-    if (node.issuer.request_ticket(id)) return;
+std::uint64_t PullSource::count_waiting_pulls(NodeId orbital_node) const {
+  return is_loaded(orbital_node) ? nodes_.at(orbital_node).issuer.get_data_sets().count_waiting_pulls() : 0;
+}
+
+void PullSource::request_ticket(NodeId orbital_node, const TransferId& id) {
+  if (is_loaded(orbital_node) && is_owner(orbital_node)) get_node(orbital_node).issuer.request_ticket(id);
+}
+
+void PullSource::review_nodes() {
+  review_timer_.arm_after(kNodeReviewInterval);
+  for (const NodeId orbital_node : list_loaded_nodes()) {
+    NodePulls& node = nodes_.at(orbital_node);
+    if (is_owner(orbital_node) || peers_.is_designated_follower(context_.self, orbital_node)) {
+      node.use_time = context_.get_time();
+      node.issuer.review_data_sets();  // A pass comes closer without any event.
+    } else if (context_.get_time() - node.use_time >= kUnloadDelay && can_unload(orbital_node, node)) {
+      unload_node(orbital_node);
+    } else {
+      node.issuer.get_follower().schedule_read();  // It gets no notices.
+    }
   }
 }
 
-// A pass comes closer without any event.
-void PullSource::review_data_sets() {
-  for (auto& [orbital_node, node] : nodes_) node.issuer.review_data_sets();
-  data_set_timer_.arm_after(kDataSetReviewInterval);
+bool PullSource::can_unload(NodeId orbital_node, const NodePulls& node) const {
+  const auto is_in_log = [&](const CustodyEntry* entry) {
+    return entry->direction != Direction::kPull || !entry->manifest ||
+           (node.issuer.get_book().find_ticket(entry->id) && !entry->is_closed());
+  };
+  return node.issuer.is_idle() && !node.loss_detector.is_reading() && peers_.can_publish(context_.self) &&
+         std::ranges::all_of(ledger_.list_entries(orbital_node), is_in_log);
+}
+
+void PullSource::unload_node(NodeId orbital_node) {
+  for (CustodyEntry* entry : ledger_.list_entries(orbital_node)) {
+    if (entry->direction != Direction::kPull) continue;
+    statuses_.erase_status(entry->id);
+    ledger_.release_entry(*entry);
+  }
+  nodes_.at(orbital_node).issuer.erase_state();
+  nodes_.erase(orbital_node);
+}
+
+// A user may have seen these pulls, so the ground requests of the node's next owner must follow them too.
+void PullSource::share_requests() {
+  std::map<NodeId, ManifestList> lists;
+  for (const TransferId& id : std::exchange(unshared_ids_, {})) {
+    const CustodyEntry* entry = ledger_.find_entry(id);
+    if (entry == nullptr || !entry->manifest || !awaits_ticket(*entry->manifest) || entry->is_closed() ||
+        find_ticket(*entry) || !is_owner(entry->orbital_node))
+      continue;
+    for (const NodeId gateway : peers_.list_other_followers(entry->orbital_node)) {
+      if (!peers_.is_open(gateway)) continue;
+      ManifestList& list = lists[gateway];
+      if (list.manifests.size() == kSharedRequestsPerMessage)
+        router_.send_message(gateway, std::exchange(list, {}));
+      list.manifests.push_back(*entry->manifest);
+    }
+  }
+  for (const auto& [gateway, list] : lists) router_.send_message(gateway, list);
+}
+
+void PullSource::handle_gateway_contact(NodeId gateway) {
+  for (const auto& [orbital_node, node] : nodes_) {
+    if (!peers_.is_designated_follower(gateway, orbital_node)) continue;
+    const TicketBook& book = node.issuer.get_book();
+    for (const std::string& stream : book.list_streams())
+      std::ranges::copy(book.list_requests(stream), std::inserter(unshared_ids_, unshared_ids_.end()));
+  }
+  if (!unshared_ids_.empty()) sharing_timer_.arm_after(kSharingDelay);
 }
 
 void PullSource::abandon_predecessors(const CustodyEntry& entry) {
@@ -133,15 +246,13 @@ void PullSource::abandon_predecessors(const CustodyEntry& entry) {
   resume_requests(entry.orbital_node);
 }
 
-std::optional<std::uint64_t> PullSource::find_last_ticket_number(const TransferId& id) const {
-  const std::optional<TransferStatus> status = catalog_.find_status(id);
-  if (!status || status->direction != Direction::kPull || !may_serve_pulls(status->orbital_node))
-    return std::nullopt;
-  return nodes_.at(status->orbital_node).issuer.get_last_number();
+std::optional<std::uint64_t> PullSource::find_last_ticket_number(NodeId orbital_node) const {
+  return may_serve_pulls(orbital_node) ? std::optional(nodes_.at(orbital_node).issuer.get_last_number())
+                                       : std::nullopt;
 }
 
 void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
-  NodePulls& node = get_node(orbital_node);
+  NodePulls& node = use_node(orbital_node);
   LogFollower<PullRecord>& follower = node.issuer.get_follower();
   node.reported_boot_id = boot_id;
   for (auto& [stream, waived_boot_id] : node.waived_boot_ids)
@@ -153,7 +264,10 @@ void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
   if (follower.is_at_end())
     node.loss_detector.check_inbox({boot_id, !history_gate_(orbital_node, boot_id)},
                                    follower.get_position().next_index, node.issuer.get_last_number());
-  if (peers_.get_open_gateways().size() + 1 < context_.cluster.list_nodes(Role::kArchive).size())
+  // Another follower may append without a notice to this gateway.
+  if (!peers_.is_designated_follower(context_.self, orbital_node) ||
+      !std::ranges::all_of(peers_.list_other_followers(orbital_node),
+                           std::bind_front(&PeerTable::is_open, &peers_)))
     follower.schedule_read();
   resume_requests(orbital_node);
 }
@@ -170,15 +284,6 @@ void PullSource::handle_final_notice(NodeId sender, const CustodyEntry& entry, c
       (sender == entry.orbital_node || context_.is_gateway(sender)))
     get_node(entry.orbital_node)
         .issuer.add_outcome(*entry.manifest, notice.state, notice.sequence, notice.time);
-}
-
-// The notice lacks the content and the reason, so it counts only if a restored store has lost the outcome.
-void PullSource::finalize_mirrored_pull(NodeId orbital_node, const FinalNotice& notice) {
-  get_node(orbital_node).issuer.call_after_read(notice.id, [this, notice] {
-    const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
-    if (status && ledger_.find_entry(notice.id) == nullptr)
-      statuses_.finalize_status(*status, notice.state, notice.sequence, notice.time);
-  });
 }
 
 void PullSource::correct_outcome(const FinalNotice& notice) {
@@ -201,6 +306,13 @@ void PullSource::correct_outcome(const FinalNotice& notice) {
 
 // A node that demands an unreadable shard has not heard of the failure, and leaves its uplink idle.
 void PullSource::handle_demand(const Demand& demand) {
+  const auto is_unknown = [this](const DemandItem& item) { return ledger_.find_entry(item.id) == nullptr; };
+  // A station that cannot reach the owner and its standby takes this gateway for the owner.
+  if (!demand.items.empty() && context_.is_orbital(demand.orbital_node) &&
+      !peers_.is_designated_follower(context_.self, demand.orbital_node)) {
+    NodePulls& node = use_node(demand.orbital_node);
+    if (std::ranges::any_of(demand.items, is_unknown)) node.issuer.get_follower().schedule_read();
+  }
   for (const DemandItem& item : demand.items) {
     if (shards_.find_read_failure(item.id)) offers_.send_update(*ledger_.find_entry(item.id));
   }
@@ -209,7 +321,9 @@ void PullSource::handle_demand(const Demand& demand) {
 void PullSource::update_pull(CustodyEntry& entry) {
   if (entry.direction != Direction::kPull || !entry.manifest || !context_.is_orbital(entry.orbital_node))
     return;
-  if (get_node(entry.orbital_node).issuer.get_book().contains(entry.id)) return submit_request(entry);
+  TicketIssuer& issuer = get_node(entry.orbital_node).issuer;
+  if (issuer.get_book().contains(entry.id)) return submit_request(entry);
+  issuer.expect_request(entry.id);
   // A restored disk can repeat a request whose outcome is too old to be in memory.
   catalog_.load_statuses({entry.id}, [this, id = entry.id] {
     if (const CustodyEntry* loaded_entry = ledger_.find_entry(id)) submit_request(*loaded_entry);
@@ -230,6 +344,8 @@ void PullSource::submit_request(const CustodyEntry& entry) {
     report_wait_timer_.arm_after(kReportWaitInterval);
   }
   node.issuer.add_request(entry);
+  if (!book.find_ticket(entry.id) && unshared_ids_.insert(entry.id).second)
+    sharing_timer_.arm_after(kSharingDelay);
   if (entry.is_closed()) {
     const WallTime now = context_.get_wall_time();
     node.issuer.add_outcome(request, request.state, request.sequence,
@@ -259,6 +375,7 @@ void PullSource::apply_decommission(const CustodyEntry& entry) {
 }
 
 void PullSource::resume_requests(NodeId orbital_node) {
+  if (!is_loaded(orbital_node)) return;
   get_node(orbital_node).issuer.get_follower().schedule_proposal();
   offers_.schedule_offers(orbital_node);
 }
@@ -280,6 +397,7 @@ void PullSource::read_log(NodeId orbital_node) {
 }
 
 void PullSource::read_up_to(NodeId orbital_node, const Receipt& end) {
+  if (!is_followed(orbital_node)) return;
   const LogFollower<PullRecord>& follower = get_node(orbital_node).issuer.get_follower();
   if (end.log != follower.get_log().get_key() ? end.position.next_index > 0
                                               : end.position.next_index > follower.get_position().next_index)
@@ -287,21 +405,40 @@ void PullSource::read_up_to(NodeId orbital_node, const Receipt& end) {
 }
 
 void PullSource::apply_record(const LogEnd& log) {
+  if (!is_followed(log.orbital_node)) return;
   if (log.end.log != get_log_key(log.orbital_node)) return read_log(log.orbital_node);
   get_node(log.orbital_node)
       .issuer.get_follower()
       .apply_record(log.start, log.end.position, decode_record<PullRecord>(log.end.log, log.record));
 }
 
-bool PullSource::has_read_logs() const {
-  return std::ranges::all_of(
-      nodes_, [](const auto& item) { return item.second.issuer.get_follower().has_reached_end(); });
+std::vector<NodeId> PullSource::list_loaded_nodes() const {
+  const auto orbital_nodes = std::views::keys(nodes_);
+  return {orbital_nodes.begin(), orbital_nodes.end()};
 }
 
-std::map<std::string, LogPosition> PullSource::get_log_positions() const {
+bool PullSource::has_read_logs() const {
+  return std::ranges::all_of(std::views::values(nodes_), [](const NodePulls& node) {
+    return !node.is_initial || node.issuer.get_follower().has_reached_end();
+  });
+}
+
+bool PullSource::has_read_log(NodeId orbital_node) const {
+  return is_loaded(orbital_node) && nodes_.at(orbital_node).issuer.get_follower().has_reached_end();
+}
+
+std::string PullSource::get_log_key(NodeId orbital_node) const {
+  return is_loaded(orbital_node) ? nodes_.at(orbital_node).issuer.get_follower().get_log().get_key()
+                                 : format_log_key(Direction::kPull, context_.get_name(orbital_node));
+}
+
+std::map<std::string, LogPosition> PullSource::get_log_positions(bool is_owned_only) const {
   std::map<std::string, LogPosition> positions;
-  for (const auto& [orbital_node, node] : nodes_)
-    positions[node.issuer.get_follower().get_log().get_key()] = node.issuer.get_follower().get_position();
+  for (const auto& [orbital_node, node] : nodes_) {
+    const LogFollower<PullRecord>& follower = node.issuer.get_follower();
+    if (follower.has_reached_end() && (!is_owned_only || is_owner(orbital_node)))
+      positions[follower.get_log().get_key()] = follower.get_position();
+  }
   return positions;
 }
 
@@ -427,7 +564,10 @@ void PullSource::handle_log_advance(NodeId orbital_node, bool is_own_record) {
       orbital_node, ReceiptUpdate{.new_receipts = {{follower.get_log().get_key(), follower.get_position()}}});
 }
 
-void PullSource::announce_log_end(LogEnd log) { broadcast_log_end(peers_, router_, std::move(log)); }
+void PullSource::announce_log_end(LogEnd log) {
+  const std::set<NodeId> gateways = peers_.list_other_followers(log.orbital_node);
+  send_log_end(peers_, router_, gateways, std::move(log));
+}
 
 void PullSource::handle_log_end(NodeId orbital_node) {
   offers_.schedule_offers(orbital_node);
@@ -456,7 +596,7 @@ void PullSource::confirm_offers(NodeId orbital_node, const PullOfferList& list) 
 
 void PullSource::handle_stalled_pulls(const MessageOrigin& origin, const StalledPullList& list) {
   if (!context_.is_orbital(origin.node) || list.pulls.size() > kMaximumStalledPullsPerQuery) return;
-  TicketIssuer& issuer = get_node(origin.node).issuer;
+  TicketIssuer& issuer = use_node(origin.node).issuer;
   PullOfferList answer;
   for (const StalledPull& pull : list.pulls) {
     const CustodyEntry* entry = ledger_.find_entry(pull.id);

@@ -1,4 +1,7 @@
 // A gateway's side of pulls: gives requests their tickets, serves them, and records their outcomes.
+//
+// It follows the pull log of a node that it owns or is the standby of. It loads any other node's log when
+// that node's requests arrive, and unloads it once the log has them all. Safety depends only on the log.
 #pragma once
 
 #include "custody/ledger/claim_tracker.h"
@@ -21,26 +24,29 @@ class PullSource final : private TicketListener {
              ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog, const SourceTracker& sources,
              ShardServer& shards, const CommandLog& commands, HistoryGate history_gate);
 
-  void submit_ground_request(Manifest request, const Submission& submission, StatusCallback callback,
-                             ErrorCallback error_callback,
-                             std::shared_ptr<DataSetRequest> data_set = nullptr);
+  void submit_ground_request(GroundRequest request);  // Throws Error.
+  // Lists a refusal at once, and logs it. `refusal` may come from another node.
+  void record_refusal(TransferStatus refusal);
   DataSetList list_data_sets() const;  // Those with pulls that have no ticket yet.
   ShardListStore& get_shard_lists() const { return shard_lists_; }
-  void request_ticket(const TransferId& id);  // For such a pull.
+  std::uint64_t count_waiting_pulls(NodeId orbital_node) const;
+  void request_ticket(NodeId orbital_node, const TransferId& id);  // For such a pull.
   void abandon_predecessors(const CustodyEntry& entry);
   std::optional<AbandonedPrefix> find_abandoned_prefix(const TransferId& id) const {
     return abandoned_prefixes_.get(id);
   }
-  std::optional<std::uint64_t> find_last_ticket_number(const TransferId& id) const;  // Of the pull's node.
+  std::optional<std::uint64_t> find_last_ticket_number(NodeId orbital_node) const;
   void handle_decommission_change() { decommission_scan_.start(); }
   void handle_ownership_change();
   void handle_command_log_end();
   void handle_report(NodeId orbital_node, const BootId& boot_id);
   void handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice);
-  void finalize_mirrored_pull(NodeId orbital_node, const FinalNotice& notice);  // From another gateway.
+  void handle_gateway_contact(NodeId gateway);      // The contact has opened.
   void correct_outcome(const FinalNotice& notice);  // From the node of a pull that has ended in the log.
-  void read_logs();
-  void read_log(NodeId orbital_node);
+  void read_logs();                                 // Those that are loaded.
+  void read_log(NodeId orbital_node);               // It loads the log.
+  void load_designated_logs();
+  // These two ignore a log that this gateway need not follow.
   void read_up_to(NodeId orbital_node, const Receipt& end);
   void apply_record(const LogEnd& log);
   void finalize_content(const CustodyEntry& entry) {
@@ -53,11 +59,14 @@ class PullSource final : private TicketListener {
   void resume_requests(NodeId orbital_node);  // The history gate has opened, or the node has a new owner.
 
   void describe_pull(const CustodyEntry& entry, TransferStatus& status) const;  // In pull_source_status.cpp.
-  bool has_read_logs() const;
-  std::string get_log_key(NodeId orbital_node) {
-    return get_node(orbital_node).issuer.get_follower().get_log().get_key();
-  }
-  std::map<std::string, LogPosition> get_log_positions() const;  // Of the next record to apply, by log key.
+  bool is_loaded(NodeId orbital_node) const { return nodes_.contains(orbital_node); }
+  std::vector<NodeId> list_loaded_nodes() const;
+  bool has_read_logs() const;  // Those that it loaded at start-up.
+  bool has_read_log(NodeId orbital_node) const;
+  bool has_history(NodeId orbital_node) const { return has_read_log(orbital_node); }
+  std::string get_log_key(NodeId orbital_node) const;
+  // Of the next record to apply, by the key of each log that has been read.
+  std::map<std::string, LogPosition> get_log_positions(bool is_owned_only = false) const;
   // False while unread records may hold outcomes or abandonments of the known tickets.
   bool may_serve_pulls(NodeId orbital_node) const;
 
@@ -69,6 +78,8 @@ class PullSource final : private TicketListener {
 
     TicketIssuer issuer;
     InboxLossDetector loss_detector;
+    MonotonicTime use_time;  // When this gateway was last its owner, or was treated as that.
+    bool is_initial = false;
     std::optional<BootId> reported_boot_id;
     // By stream: the process for which an operator has ended the history wait. nullopt until the first
     // report.
@@ -82,15 +93,21 @@ class PullSource final : private TicketListener {
   }
   void handle_ticket(CustodyEntry& entry) override;
   void handle_outcome(const PullOutcome& outcome) override;
+  void handle_refusal(const TransferStatus& refusal) override;
   void handle_presence_change(const TransferId& id, InboxSequence sequence) override;
   void handle_log_advance(NodeId orbital_node, bool is_own_record) override;
   void handle_log_end(NodeId orbital_node) override;
   void announce_log_end(LogEnd log) override;
 
-  NodePulls& get_node(NodeId orbital_node);
+  NodePulls& get_node(NodeId orbital_node);  // It loads the log.
+  NodePulls& use_node(NodeId orbital_node);  // It also postpones the unloading.
+  bool is_followed(NodeId orbital_node) const;
+  bool can_unload(NodeId orbital_node, const NodePulls& node) const;
+  void unload_node(NodeId orbital_node);
   void restore_state();
   void end_report_waits();
-  void review_data_sets();
+  void review_nodes();
+  void share_requests();
   void submit_request(const CustodyEntry& entry);
   void apply_decommission(const CustodyEntry& entry);
   void amend_final_status(TransferStatus status);  // It derives the reason and the path.
@@ -132,7 +149,9 @@ class PullSource final : private TicketListener {
   std::set<NodeId> unestimated_nodes_;  // They have new ground requests.
   LedgerScan decommission_scan_{context_.loop, ledger_,
                                 std::bind_front(&PullSource::apply_decommission, this)};
-  Timer data_set_timer_{context_.loop, [this] { review_data_sets(); }};
+  std::set<TransferId> unshared_ids_;  // Requests from orbit that may be in no record yet.
+  Timer sharing_timer_{context_.loop, [this] { share_requests(); }};
+  Timer review_timer_{context_.loop, [this] { review_nodes(); }};
   Timer report_wait_timer_{context_.loop, [this] { end_report_waits(); }};
 };
 

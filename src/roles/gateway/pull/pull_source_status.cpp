@@ -17,8 +17,6 @@ void PullSource::describe_pull(const CustodyEntry& entry, TransferStatus& status
   const std::optional<PlannedPull> planned_pull = shards_.find_plan(entry);
   if (planned_pull) status.content = planned_pull->file;
   if (status.content && !status.content->get_origin().empty()) status.name = status.content->get_origin();
-  status.awaits_ticket = entry.manifest && !has_had_turn(*entry.manifest) && !entry.is_closed() &&
-                         !entry.is_abandonment_requested && !find_ticket(entry);
   if (entry.is_closed()) {
     status.state = TransferState::kActive;
     status.reason = {ReasonCode::kRecordingOutcome,

@@ -11,6 +11,7 @@ namespace obt {
 namespace {
 
 constexpr std::size_t kBatchSize = 256;  // Of each kind of decision in one record.
+constexpr std::size_t kMaximumUnloggedRefusalCount = 1024;
 constexpr std::uint64_t kMaximumTicketNumber = std::uint64_t{1} << 60;
 constexpr int kTicketEpochShift = 40;  // The upper bits of a ticket number are its epoch.
 constexpr ProblemKind kPullLogUnavailable{"pull_log_unavailable", Severity::kWarning};
@@ -46,7 +47,8 @@ TicketIssuer::TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher
       orbital_node_(orbital_node),
       follower_(context.loop, shards.get_object_store(),
                 format_log_key(Direction::kPull, context.get_name(orbital_node)), *this),
-      ground_requests_(context.loop, statuses, catalog, [this] { follower_.schedule_proposal(); }) {}
+      ground_requests_(context.loop, statuses, catalog, std::bind_front(&TicketIssuer::is_logged, this),
+                       [this] { follower_.schedule_proposal(); }) {}
 
 void TicketIssuer::restore_record(const std::string& stream, ByteView value) {
   if (!stream.empty()) return book_.set_last_request(stream, decode_stored_value<TransferId>(value));
@@ -63,12 +65,21 @@ void TicketIssuer::restore_ticket(const CustodyEntry& entry, std::uint64_t numbe
   if (number <= get_epoch_base()) mark_passed_tickets(entry.manifest->stream, get_epoch_base());
 }
 
-void TicketIssuer::submit_ground_request(Manifest request, const Submission& submission,
-                                         StatusCallback callback, ErrorCallback error_callback,
-                                         std::shared_ptr<DataSetRequest> data_set) {
-  ground_requests_.add_request(std::move(request), submission, std::move(callback), std::move(error_callback),
-                               std::move(data_set));
+void TicketIssuer::erase_state() {
+  std::vector<std::string> streams = book_.list_streams();
+  streams.emplace_back();
+  for (const std::string& stream : streams)
+    context_.store.erase_record(RecordTable::kPull, encode_value(PullLogRecordKey{orbital_node_, stream}));
+  data_sets_.erase_state();
+}
+
+void TicketIssuer::submit_ground_request(GroundRequest request) {
+  ground_requests_.add_request(std::move(request));
   follower_.schedule_read();
+}
+
+bool TicketIssuer::is_logged(const TransferId& id) const {
+  return ledger_.find_entry(id) != nullptr || catalog_.has_final_status(id) || data_sets_.contains(id);
 }
 
 void TicketIssuer::review_data_sets() {
@@ -102,6 +113,7 @@ std::vector<DataSetQueue::Expansion> TicketIssuer::select_expansions() const {
 
 void TicketIssuer::add_request(const CustodyEntry& entry) {
   const Manifest& request = *entry.manifest;
+  expected_ids_.erase(entry.id);
   if (book_.find_ticket(entry.id) || overtaken_ids_.contains(entry.id)) return;
   if (awaits_ticket(request)) {
     lost_tickets_.erase(entry.id);
@@ -121,6 +133,11 @@ void TicketIssuer::add_outcome(Manifest request, TransferState state, std::uint6
   OBT_CHECK(is_final(state));
   const TransferId id = request.id;
   outcomes_.try_emplace(id, create_outcome(std::move(request), state, sequence, time));
+  follower_.schedule_proposal();
+}
+
+void TicketIssuer::add_refusal(const TransferStatus& refusal) {
+  if (refusals_.size() < kMaximumUnloggedRefusalCount) refusals_.try_emplace(refusal.id, refusal);
   follower_.schedule_proposal();
 }
 
@@ -151,11 +168,6 @@ void TicketIssuer::renumber_stream(const TransferId& id, std::uint64_t last_numb
   if (last_number > kMaximumTicketNumber) return;
   mark_passed_tickets(describe_ticket(id).request.stream, last_number);
   follower_.schedule_proposal();
-}
-
-void TicketIssuer::call_after_read(const TransferId& id, std::function<void()> callback) {
-  next_read_callbacks_[id] = std::move(callback);
-  follower_.schedule_read();
 }
 
 // Pulls with lost tickets are not in book_. The numbers that their node has signed order them.
@@ -197,7 +209,7 @@ std::optional<PullRecord> TicketIssuer::propose_record() {
       [this, key = follower_.get_log().get_key(), end = follower_.get_position()] {
         recover_keyed_pulls(catalog_, RecordLog(shards_.get_object_store(), key), end, node_config_);
       });
-  current_read_callbacks_.merge(std::exchange(next_read_callbacks_, {}));
+
   PullRecord record;
   propose_refusals(record);
   if (record.empty()) propose_renumbering(record);
@@ -240,6 +252,8 @@ std::optional<PullRecord> TicketIssuer::propose_record() {
     }
   }
   propose_contents(record);
+  for (const auto& [id, refusal] : refusals_ | std::views::take(kBatchSize))
+    record.refusals.push_back(refusal);
   return record.empty() ? std::nullopt : std::optional(std::move(record));
 }
 
@@ -257,11 +271,11 @@ IssuedTicket TicketIssuer::describe_ticket(const TransferId& id, std::uint64_t n
   return ticket;
 }
 
-// A ground request follows every pull that this gateway lists, also one that it only mirrors.
+// A ground request follows every pull that this gateway knows.
 std::optional<TransferId> TicketIssuer::find_unticketed_pull(const std::string& stream,
                                                              const PullRecord& record) const {
-  std::vector<TransferId> ids = catalog_.list_unticketed_pulls(orbital_node_, stream);
-  std::ranges::copy(book_.list_requests(stream), std::back_inserter(ids));
+  std::vector<TransferId> ids = book_.list_requests(stream);
+  std::ranges::copy(expected_ids_, std::back_inserter(ids));
   std::ranges::copy(version_1_ids_, std::back_inserter(ids));
   std::set<TransferId> proposed_ids;
   for (const IssuedTicket& ticket : record.tickets) proposed_ids.insert(ticket.request.id);
@@ -269,9 +283,7 @@ std::optional<TransferId> TicketIssuer::find_unticketed_pull(const std::string& 
     if (proposed_ids.contains(id) || outcomes_.contains(id) || book_.find_ticket(id) || has_lost_ticket(id))
       continue;
     const CustodyEntry* entry = ledger_.find_entry(id);
-    if (entry == nullptr || !entry->manifest ||
-        (entry->manifest->stream == stream && !entry->is_abandonment_requested))
-      return id;
+    if (entry != nullptr && entry->manifest->stream == stream && !entry->is_abandonment_requested) return id;
   }
   return std::nullopt;
 }
@@ -439,11 +451,7 @@ void TicketIssuer::handle_append(const LogPosition& start, const LogSegment<Pull
 void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
   context_.problems.clear_problem(kPullLogUnavailable, context_.get_name(orbital_node_));
   ground_requests_.record_store_result(std::nullopt);
-  if (segment.is_at_end) {
-    ground_requests_.record_log_end();
-    for (auto& [id, callback] : std::exchange(current_read_callbacks_, {}))
-      context_.loop.schedule_callback(context_.get_time(), std::move(callback));
-  }
+  if (segment.is_at_end) ground_requests_.record_log_end();
   if (segment.is_restarted) {
     for (const CustodyEntry* entry : ledger_.list_entries(orbital_node_)) {
       if (book_.find_ticket(entry->id)) mark_passed_tickets(entry->manifest->stream, get_epoch_base());
@@ -468,6 +476,10 @@ void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
     for (const PullOutcome& outcome : record.outcomes) apply_outcome(outcome);
     for (const TransferId& id : record.lost_ids) apply_presence_change(id, std::nullopt);
     for (const auto& [id, sequence] : record.found_sequences) apply_presence_change(id, sequence);
+    for (const TransferStatus& refusal : record.refusals) {
+      refusals_.erase(refusal.id);
+      listener_.handle_refusal(refusal);
+    }
   }
   data_sets_.store_state();
   put_record("", StoredPosition{last_number_, segment.end, follower_.get_log().get_key()});
@@ -600,6 +612,7 @@ void TicketIssuer::handle_store_error(const Error& error, const std::optional<Pu
 }
 
 void TicketIssuer::forget_proposals(const TransferId& id) {
+  expected_ids_.erase(id);
   version_1_ids_.erase(id);
   lost_tickets_.erase(id);
   overtaken_ids_.erase(id);

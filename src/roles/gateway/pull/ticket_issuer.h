@@ -29,10 +29,11 @@ class TicketListener {
   virtual bool is_owner(NodeId orbital_node) const = 0;
   virtual void handle_ticket(CustodyEntry& entry) = 0;
   virtual void handle_outcome(const PullOutcome& outcome) = 0;
+  virtual void handle_refusal(const TransferStatus& refusal) = 0;
   virtual void handle_presence_change(const TransferId& id, InboxSequence sequence) = 0;
   virtual void handle_log_advance(NodeId orbital_node, bool is_own_record) = 0;
   virtual void handle_log_end(NodeId orbital_node) = 0;
-  virtual void announce_log_end(LogEnd log) = 0;  // To the other gateways.
+  virtual void announce_log_end(LogEnd log) = 0;  // To the log's other followers.
 };
 
 class TicketIssuer final : private LogClient<PullRecord> {
@@ -44,21 +45,27 @@ class TicketIssuer final : private LogClient<PullRecord> {
   void restore_record(const std::string& stream, ByteView value);
   void restore_ticket(const CustodyEntry& entry, std::uint64_t number);
 
-  void submit_ground_request(Manifest request, const Submission& submission, StatusCallback callback,
-                             ErrorCallback error_callback, std::shared_ptr<DataSetRequest> data_set);
+  void restore_data_sets() { data_sets_.restore_state(); }
+  // Whether the log has everything that this gateway knows, and no job is running.
+  bool is_idle() const { return follower_.is_idle() && follower_.is_at_end() && ground_requests_.is_idle(); }
+  void erase_state();  // From the local store.
+
+  void submit_ground_request(GroundRequest request);
   void review_data_sets();                    // Some of their pulls may have become due.
   bool request_ticket(const TransferId& id);  // See DataSetQueue.
   const DataSetQueue& get_data_sets() const { return data_sets_; }
+  // Ground requests follow the pull until add_request() or add_outcome().
+  void expect_request(const TransferId& id) { expected_ids_.insert(id); }
   void add_request(const CustodyEntry& entry);  // Call it again when the node turns out to have lost it.
   void add_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time);
+  void add_refusal(const TransferStatus& refusal);
+  bool has_unlogged_refusal(const TransferId& id) const { return refusals_.contains(id); }
   void add_presence_change(const TransferId& id, InboxSequence sequence);
   void finalize_content(const TransferId& id);  // It is provisional, or its object has been put.
   // Lets the request follow previous_request, if that is its stream's last. Returns whether it is.
   bool confirm_previous_request(const CustodyEntry& entry, const std::optional<TransferId>& previous_request);
   // The node has passed last_number without this pull. If the pull is pending, the store has lost tickets.
   void renumber_stream(const TransferId& id, std::uint64_t last_number);
-  // Calls back after a new read has reached the log's end. It replaces a waiting callback for `id`.
-  void call_after_read(const TransferId& id, std::function<void()> callback);
 
   // Whether the node has given the pull its turn with a ticket that the log lacks. It then needs no other.
   bool has_lost_ticket(const TransferId& id) const { return lost_tickets_.contains(id); }
@@ -93,6 +100,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
   void propose_outcomes(PullRecord& record) const;
   void propose_contents(PullRecord& record);
   std::optional<TransferId> find_unticketed_pull(const std::string& stream, const PullRecord& record) const;
+  bool is_logged(const TransferId& id) const;
   bool is_for_former_node(const Manifest& request) const;
   void refuse_former_pull(Manifest request);
   CustodyEntry* ensure_entry(const IssuedTicket& ticket);
@@ -115,14 +123,13 @@ class TicketIssuer final : private LogClient<PullRecord> {
   NodeId orbital_node_;
   const NodeConfig node_config_ = context_.cluster.get_node(orbital_node_);  // For worker threads.
   TicketBook book_;
-  DataSetQueue data_sets_{context_.store, catalog_, orbital_node_};
+  DataSetQueue data_sets_{context_.store, orbital_node_};
   std::uint64_t last_number_ = 0;
   LogFollower<PullRecord> follower_;
-  std::map<TransferId, std::function<void()>> next_read_callbacks_;
-  std::map<TransferId, std::function<void()>> current_read_callbacks_;
 
   // What this gateway has yet to get into the log.
   GroundRequests ground_requests_;
+  std::set<TransferId> expected_ids_;
   std::set<TransferId> version_1_ids_;  // Requests that release 0.2.0 stored. They name no previous request.
   std::map<TransferId, bool> lost_tickets_;  // See has_lost_ticket(). true: the log has the pull's content.
   std::set<TransferId>
@@ -131,6 +138,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
   std::map<std::string, std::uint64_t> passed_numbers_;  // By stream. Its tickets must move above the number.
   std::map<TransferId, std::uint64_t> original_numbers_;  // Of pending tickets of earlier epochs.
   std::map<TransferId, PullOutcome> outcomes_;
+  std::map<TransferId, TransferStatus> refusals_;
   std::map<TransferId, InboxSequence> presence_changes_;
   std::set<TransferId> finalized_ids_;
 

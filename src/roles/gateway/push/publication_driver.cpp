@@ -90,11 +90,11 @@ void PublicationDriver::handle_batches(NodeId orbital_node, const std::string& n
                                        const LogPosition& start, const BatchSegment& segment) {
   indexer_.add_batches(node_name, segment.end, segment.records);
   if (peers_.get_open_gateways().empty() || !(segment.is_appended || is_owner(orbital_node))) return;
-  broadcast_log_end(peers_, router_,
-                    {orbital_node,
-                     {format_log_key(Direction::kPush, node_name), segment.end},
-                     start,
-                     segment.is_appended ? encode_record(segment.records.front()) : Bytes()});
+  send_log_end(peers_, router_, peers_.get_open_gateways(),
+               {orbital_node,
+                {format_log_key(Direction::kPush, node_name), segment.end},
+                start,
+                segment.is_appended ? encode_record(segment.records.front()) : Bytes()});
 }
 
 void PublicationDriver::handle_recovery(NodeId gateway, std::uint64_t epoch) {
@@ -248,7 +248,7 @@ void PublicationDriver::supply_failed_pushes(const CustodyEntry& source) {
 
 void PublicationDriver::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {
   if (!context_.is_gateway(origin.node)) return;
-  // The mirrored status of a push can arrive after the indexer has stored its outcome.
+
   if (catalog_.find_status(notice.id) && !catalog_.has_final_status(notice.id)) read_log(notice.orbital_node);
   // The publication log lacks the abandonment of a push that had neither manifest nor successor.
   if (notice.state != TransferState::kAbandoned) return;
@@ -358,7 +358,9 @@ void PublicationDriver::release_push(TransferId id) {
   OBT_CHECK(catalog_.has_final_status(id));
   // An abandoned push keeps its position until it has a sequence number.
   if (catalog_.find_status(id)->state != TransferState::kAbandoned) publisher_->remove_manifest(id);
-  std::set<NodeId> recipients = peers_.get_open_gateways();
+  std::set<NodeId> recipients;
+  // The publication log tells the other gateways, but may lack an abandonment.
+  if (catalog_.find_status(id)->state == TransferState::kAbandoned) recipients = peers_.get_open_gateways();
   for (const auto& [peer, progress] : entry->peers) {
     if (peers_.is_open(peer)) recipients.insert(peer);
   }

@@ -43,19 +43,28 @@ SpillCleaner::ChunkSizes SpillCleaner::remove_final_chunks(
   return chunk_sizes;
 }
 
-// A lost disk or machine can return with the manifest, and these chunks may then be the last copy. So only an
-// operator can delete them.
-void SpillCleaner::report_orphaned_chunks(ChunkSizes chunk_sizes) {
+void SpillCleaner::search_pushes(ChunkSizes chunk_sizes) {
   for (const NodeId gateway : context_.cluster.list_nodes(Role::kArchive)) {
     if (gateway != context_.self && !context_.policy->is_decommissioned(gateway))
       chunk_sizes.erase(context_.get_name(gateway));
   }
-  std::set<std::string> stale_subjects = std::exchange(problem_subjects_, {});
+  TransferLookup lookup;
   for (auto& [gateway_name, sizes] : chunk_sizes) {
     // The time between two listings lets the stations repeat their manifests.
-    std::erase_if(sizes, [this](const auto& entry) {
-      return !pending_ids_.contains(entry.first) || catalog_.find_status(entry.first);
-    });
+    std::erase_if(sizes, [this](const auto& entry) { return !pending_ids_.contains(entry.first); });
+    for (const auto& [id, size_bytes] : sizes) lookup.ids.push_back(id);
+  }
+  fleet_.find_transfers(lookup, [this, chunk_sizes](const RpcResult<TransferSearch>& result) {
+    if (!result.error && result.reply.warning.empty()) report_orphaned_chunks(chunk_sizes, result.reply);
+  });
+}
+
+// A lost disk or machine can return with the manifest, and these chunks may then be the last copy. So only an
+// operator can delete them.
+void SpillCleaner::report_orphaned_chunks(ChunkSizes chunk_sizes, const TransferSearch& search) {
+  std::set<std::string> stale_subjects = std::exchange(problem_subjects_, {});
+  for (auto& [gateway_name, sizes] : chunk_sizes) {
+    std::erase_if(sizes, [&](const auto& entry) { return search.transfers.contains(entry.first); });
     if (sizes.empty()) continue;
     const auto& [id, size_bytes] = *sizes.begin();
     const std::string key = fmt::format("{}/{}", kSpillKey, gateway_name);
@@ -75,11 +84,12 @@ void SpillCleaner::report_orphaned_chunks(ChunkSizes chunk_sizes) {
   for (const std::string& subject : stale_subjects) context_.problems.clear_problem(kOrphanedSpill, subject);
 }
 
-SpillCleaner::SpillCleaner(const NodeContext& context, PeerTable& peers, Catalog& catalog,
+SpillCleaner::SpillCleaner(const NodeContext& context, PeerTable& peers, FleetReader& fleet, Catalog& catalog,
                            const std::shared_ptr<ObjectStore>& store, ReleaseGate& release_gate,
                            std::function<bool()> is_catalog_current)
     : context_(context),
       peers_(peers),
+      fleet_(fleet),
       catalog_(catalog),
       store_(*store),
       files_(catalog, store),
@@ -111,7 +121,7 @@ JobAttempt SpillCleaner::prepare_cleanup() {
   for (const NodeId gateway : peers_.get_open_gateways()) running_gateways.insert(context_.get_name(gateway));
   return {[=, this] { *chunk_sizes = remove_final_chunks(running_gateways); },
           [this, chunk_sizes] {
-            report_orphaned_chunks(*chunk_sizes);
+            search_pushes(*chunk_sizes);
             pending_ids_.clear();
             for (const auto& [gateway_name, sizes] : *chunk_sizes) {
               for (const auto& [id, size_bytes] : sizes) pending_ids_.insert(id);

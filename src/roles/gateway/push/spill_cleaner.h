@@ -5,13 +5,14 @@
 #include "archive/files/published_files.h"
 #include "base/core/retried_job.h"
 #include "custody/messaging/peer_table.h"
+#include "roles/gateway/fleet/fleet_reader.h"
 #include "roles/gateway/push/release_gate.h"
 
 namespace obt {
 
 class SpillCleaner {
  public:
-  SpillCleaner(const NodeContext& context, PeerTable& peers, Catalog& catalog,
+  SpillCleaner(const NodeContext& context, PeerTable& peers, FleetReader& fleet, Catalog& catalog,
                const std::shared_ptr<ObjectStore>& store, ReleaseGate& release_gate,
                std::function<bool()> is_catalog_current);
 
@@ -26,10 +27,12 @@ class SpillCleaner {
   bool is_payload_obsolete(const TransferId& id) const;  // Blocks.
   // Blocks. Returns the chunks that stay, because the archive may need them.
   ChunkSizes remove_final_chunks(const std::set<std::string>& skipped_gateways) const;
-  void report_orphaned_chunks(ChunkSizes chunk_sizes);
+  void search_pushes(ChunkSizes chunk_sizes);
+  void report_orphaned_chunks(ChunkSizes chunk_sizes, const TransferSearch& search);
 
   const NodeContext& context_;
   const PeerTable& peers_;
+  FleetReader& fleet_;
   const Catalog& catalog_;
   ObjectStore& store_;
   const PublishedFiles files_;

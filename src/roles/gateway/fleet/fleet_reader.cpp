@@ -1,0 +1,218 @@
+#include "roles/gateway/fleet/fleet_reader.h"
+
+#include <ranges>
+
+#include "archive/status/status_text.h"
+#include "custody/ledger/custody_policy.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kMaximumRecentNodeCount = 4096;
+constexpr std::size_t kMinimumRemotePageSize = 64;
+constexpr std::size_t kMaximumRemotePageSize = 2048;
+
+void append_warning(std::string& warnings, const std::string& warning) {
+  if (warnings.find(warning) == std::string::npos) warnings += (warnings.empty() ? "" : "; ") + warning;
+}
+
+std::string explain_omission(const std::string& gateway_name, const Error& error) {
+  return fmt::format("the transfers of the orbital nodes of {} are omitted: {}", gateway_name, error.what());
+}
+
+// The other gateway has read its clock between start_time and end_time of this gateway's.
+void convert_summary_times(FleetOverview& overview, WallTime start_time, WallTime end_time) {
+  const Duration offset = overview.time - std::clamp(overview.time, std::min(start_time, end_time), end_time);
+  for (NodeSummary& summary : overview.summaries) {
+    summary.update_time -= offset;
+    if (summary.clock_offset) *summary.clock_offset += offset;
+  }
+  if (!overview.summaries.empty()) overview.summaries.back().clock_offset = offset;
+}
+
+}  // namespace
+
+Error TransferSearch::explain_absence(const TransferId& id, std::string_view gateway_name) const {
+  if (!warning.empty())
+    return {ErrorCode::kUnavailable, "transfer {} cannot be looked up: {}", to_string(id), warning};
+  return {ErrorCode::kNotFound, "node {} has no record of transfer {}; {}", gateway_name, to_string(id),
+          silent_gateways.empty() ? "the ground learns of a new transfer in its node's next contact"
+                                  : silent_gateways + " is unreachable, and may know it"};
+}
+
+FleetReader::Assignments FleetReader::assign_nodes(bool excludes_self) const {
+  Assignments assignments;
+  if (!excludes_self) assignments[context_.self].is_requester = true;
+  for (const NodeId gateway : peers_.get_open_gateways()) assignments[gateway];
+  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
+    NodeId gateway = peers_.select_gateway(node);
+    if (gateway == context_.self && excludes_self) {
+      const std::vector<NodeId>& ranking = peers_.get_gateway_ranking(node);
+      const auto next = std::ranges::find_if(ranking, std::bind_front(&PeerTable::is_open, &peers_));
+      if (next == ranking.end()) return {};
+      gateway = *next;
+    }
+    assignments[gateway].nodes.push_back(node);
+  }
+  return assignments;
+}
+
+// The other gateway may have mounted the store elsewhere, and may have yet to read the last command.
+void FleetReader::localize_status(TransferStatus& status) const {
+  if (!is_final(status.state)) apply_commands_(status);
+  if (status.state == TransferState::kVisible && !status.path.empty())
+    status.path = format_visible_path(context_.cluster, status);
+}
+
+void FleetReader::find_transfers(const TransferLookup& lookup, const Callback<TransferSearch>& callback) {
+  if (lookup.ids.empty()) return callback({});
+  NodeId node = kNoNode;
+  if (const TransferId& id = lookup.ids.front(); lookup.ids.size() == 1) {
+    node = catalog_.find_status(id).value_or(TransferStatus()).orbital_node;
+    if (recent_nodes_.contains(id)) node = recent_nodes_.at(id);
+  }
+  if (node == kNoNode) return search_all_gateways(lookup, callback);
+  const NodeId owner = peers_.select_gateway(node);
+  send_requests<TransferLookup>(
+      {{context_.self, lookup}, {owner, lookup}}, [=, this](Results<TransferLookup> results) {
+        // After a timeout, a second request would wait as long.
+        if (const auto& result = results.at(owner);
+            result.reply.transfers.empty() && result.failure != RpcFailure::kTimeout)
+          return search_all_gateways(lookup, callback);
+        callback(merge_lookups(std::move(results)));
+      });
+}
+
+void FleetReader::search_all_gateways(const TransferLookup& lookup,
+                                      const Callback<TransferSearch>& callback) {
+  query_all_gateways<TransferLookup>(lookup, [this, callback](Results<TransferLookup> results) {
+    callback(merge_lookups(std::move(results)));
+  });
+}
+
+// A final status precedes a pending one, and then the owner's precedes the others.
+RpcResult<TransferSearch> FleetReader::merge_lookups(Results<TransferLookup> results) {
+  const auto get_precedence = [this](const FoundTransfer& transfer) {
+    return std::tuple(is_final(transfer.status.state), !transfer.is_waiting,
+                      transfer.gateway == peers_.select_gateway(transfer.status.orbital_node));
+  };
+  TransferSearch search;
+  for (auto& [gateway, result] : results) {
+    if (result.error && gateway == context_.self) return {{}, result.error};
+    if (result.error && peers_.can_publish(gateway)) append_warning(search.warning, result.error->what());
+    if (result.reply.is_catching_up) {
+      append_warning(search.warning, fmt::format("node {} is still reading the archive's records",
+                                                 context_.get_name(gateway)));
+    }
+    for (FoundTransfer& transfer : result.reply.transfers) {
+      transfer.gateway = gateway;
+      if (gateway != context_.self) localize_status(transfer.status);
+      const auto [known, is_new] = search.transfers.try_emplace(transfer.status.id, transfer);
+      if (!is_new && get_precedence(transfer) > get_precedence(known->second)) known->second = transfer;
+    }
+  }
+  if (search.transfers.empty()) {
+    std::vector<NodeId> gateways = context_.cluster.list_nodes(Role::kArchive);
+    std::erase_if(gateways, [this](NodeId gateway) {
+      return gateway == context_.self || peers_.is_open(gateway) ||
+             context_.policy->is_decommissioned(gateway);
+    });
+    if (!gateways.empty()) search.silent_gateways = format_node_names(context_, gateways);
+  }
+  if (recent_nodes_.size() == kMaximumRecentNodeCount) recent_nodes_.clear();
+  if (search.transfers.size() == 1)
+    recent_nodes_[search.transfers.begin()->first] = search.transfers.begin()->second.status.orbital_node;
+  return {std::move(search)};
+}
+
+void FleetReader::list_statuses(const CatalogQuery& query, ListingKind kind,
+                                const Callback<StatusPage>& callback) {
+  start_listing({query, kind, callback});
+}
+
+void FleetReader::start_listing(Listing listing) {
+  const CatalogQuery& query = listing.query;
+  Assignments assignments = assign_nodes(/*excludes_self=*/listing.kind == ListingKind::kFiles);
+  if (assignments.empty()) return listing.callback({{.is_catching_up = true}});
+  const auto named_node = std::ranges::find(context_.cluster.nodes, query.node_name, &NodeConfig::name);
+  const bool is_for_one_node =
+      named_node != context_.cluster.nodes.end() && named_node->role == Role::kOrbital;
+  std::erase_if(assignments, [&](const auto& item) {
+    return is_for_one_node ? std::ranges::count(item.second.nodes, named_node->id) == 0
+                           : item.second.nodes.empty() && !item.second.is_requester;
+  });
+  for (auto& [gateway, assignment] : assignments) {
+    StatusPageQuery& request = listing.next_queries[gateway] = {
+        std::move(assignment), listing.kind, query, {query.states.begin(), query.states.end()}};
+    if (gateway == context_.self && assignments.size() == 1) continue;
+    // Twice an equal share usually saves a second round.
+    request.query.limit =
+        std::min(query.limit, 2 * std::clamp(query.limit / assignments.size(), kMinimumRemotePageSize / 2,
+                                             kMaximumRemotePageSize / 2));
+  }
+  request_pages(std::make_shared<Listing>(std::move(listing)));
+}
+
+// It continues with each gateway whose next match can be among the highest ids.
+void FleetReader::request_pages(const std::shared_ptr<Listing>& listing) {
+  if (listing->matches.size() == listing->query.limit) {
+    listing->page.is_truncated |= std::erase_if(listing->next_queries, [&](const auto& item) {
+                                    return item.second.query.before <= listing->matches.begin()->first;
+                                  }) > 0;
+  }
+  if (listing->next_queries.empty()) {
+    listing->page.statuses.reserve(listing->matches.size());
+    std::ranges::move(std::views::values(listing->matches), std::back_inserter(listing->page.statuses));
+    return listing->callback({std::move(listing->page)});
+  }
+  // A reply within the call changes next_queries.
+  const std::map<NodeId, StatusPageQuery> requests = listing->next_queries;
+  send_requests<StatusPageQuery>(requests, [this, listing](Results<StatusPageQuery> results) {
+    if (listing->attempt_count > 1 && has_contact_change(results))
+      return start_listing({listing->query, listing->kind, listing->callback, listing->attempt_count - 1});
+    for (auto& [gateway, result] : results) {
+      if (result.error && gateway == context_.self) return listing->callback({{}, result.error});
+      add_page(*listing, gateway, std::move(result));
+    }
+    request_pages(listing);
+  });
+}
+
+void FleetReader::add_page(Listing& listing, NodeId gateway, RpcResult<StatusPage> result) const {
+  StatusPage& page = result.reply;
+  append_warning(listing.page.warning,
+                 result.error ? explain_omission(context_.get_name(gateway), *result.error) : page.warning);
+  listing.page.is_catching_up |= page.is_catching_up;
+  listing.page.absent_count += page.absent_count;
+  if (page.is_truncated && !page.statuses.empty()) {
+    listing.next_queries.at(gateway).query.before = page.statuses.front().id;
+  } else {
+    listing.next_queries.erase(gateway);
+  }
+  for (TransferStatus& status : page.statuses) {
+    if (gateway != context_.self) localize_status(status);
+    const TransferId id = status.id;
+    listing.matches.try_emplace(listing.matches.end(), id, std::move(status));
+  }
+  for (; listing.matches.size() > listing.query.limit; listing.page.is_truncated = true)
+    listing.matches.erase(listing.matches.begin());
+}
+
+void FleetReader::collect_overview(const Callback<FleetOverview>& callback) {
+  query_all_gateways<OverviewQuery>(
+      {}, [this, callback, start_time = context_.get_wall_time()](Results<OverviewQuery> results) {
+        FleetOverview overview;
+        for (auto& [gateway, result] : results) {
+          if (result.error && gateway == context_.self) return callback({{}, result.error});
+          if (result.error && peers_.can_publish(gateway))
+            append_warning(overview.warning, explain_omission(context_.get_name(gateway), *result.error));
+          convert_summary_times(result.reply, start_time, context_.get_wall_time());
+          overview.is_catching_up |= result.reply.is_catching_up;
+          merge_transfer_digest(overview.transfers, std::move(result.reply.transfers));
+          std::ranges::move(result.reply.summaries, std::back_inserter(overview.summaries));
+        }
+        callback({std::move(overview)});
+      });
+}
+
+}  // namespace obt

@@ -1,0 +1,178 @@
+// A gateway holds only the pulls of its own orbital nodes, and answers for the others by asking their owners.
+#include "custody/messaging/gateway_assignment.h"
+#include "programs/lab/simulated_fleet.h"
+#include "roles/gateway/fleet/fleet_reader.h"
+
+namespace obt {
+namespace {
+
+using enum EventAction;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+struct SimulatedPartitionTest : SimulatedFleet {
+  using Action = std::function<void(Engine&)>;
+
+  SimulatedPartitionTest() {
+    for (const char* name : {"archive-2", "archive-3", "archive-4"})
+      scenario.nodes.push_back({name, Role::kArchive});
+    options.inspect_nodes = [this](const SimulationContext& context, SimulatedNodes& nodes) {
+      for (const auto& [time, node, action] : actions) {
+        if (time == context.get_time()) action(nodes.at(node).get_engine());
+      }
+    };
+  }
+
+  void add_pull(Duration time, NodeId gateway = kNoNode, std::uint64_t size_bytes = 1000) {
+    scenario.transfers.push_back({time, kSatellite, Direction::kPull, "shards", size_bytes});
+    scenario.transfers.back().ordered_by = gateway;
+  }
+
+  void expect_local_count(Duration time, NodeId gateway, std::size_t expected_count) {
+    actions.emplace_back(time, gateway, [=](Engine& engine) {
+      EXPECT_EQ(engine.get_catalog().list_statuses({}).statuses.size(), expected_count) << to_seconds(time);
+    });
+  }
+
+  void list_statuses(Duration time, NodeId gateway, const CatalogQuery& query = {}) {
+    actions.emplace_back(time, gateway, [=, this](Engine& engine) {
+      engine.get_fleet_reader().list_statuses(query, ListingKind::kTransfers,
+                                              [this](RpcResult<StatusPage> result) {
+                                                EXPECT_FALSE(result.error);
+                                                pages.push_back(std::move(result.reply));
+                                              });
+    });
+  }
+
+  const std::vector<NodeId> ranking =
+      rank_gateways({kSatellite}, {kArchive, kArchive + 1, kArchive + 2, kArchive + 3}, {}).at(kSatellite);
+  const NodeId owner = ranking[0];
+  const NodeId standby = ranking[1];
+  const NodeId third_gateway = ranking[2];
+  const NodeId last_gateway = ranking[3];
+  std::vector<std::tuple<Duration, NodeId, Action>> actions;
+  std::vector<StatusPage> pages;
+};
+
+INSTANTIATE_TEST_SUITE_P(, SimulatedPartitionTest, testing::Values(LinkProtocol::kCompact),
+                         [](const auto& test_info) { return std::string(to_string(test_info.param)); });
+
+TEST_P(SimulatedPartitionTest, OnlyTheOwnerAndItsStandbyHoldAPull) {
+  add_pull(3s, last_gateway);
+  add_pass(kStation, 10s, 12s);
+  for (const Duration time : {5s, 15s}) {
+    for (const NodeId gateway : ranking)
+      expect_local_count(time, gateway, gateway == owner || gateway == standby);
+    list_statuses(time, third_gateway);
+  }
+  expect_all_visible();
+  EXPECT_EQ(pages.at(0).statuses.at(0).state, TransferState::kQueued);
+  EXPECT_EQ(pages.at(1).statuses.at(0).state, TransferState::kVisible);
+}
+
+TEST_P(SimulatedPartitionTest, ListingPagesThroughTheOwnersTransfers) {
+  constexpr std::size_t kPullCount = 2100;  // More than one reply has.
+  simulation_case.overlaps_submissions = true;
+  simulation_case.must_drain = false;
+  for (std::size_t index = 0; index < kPullCount; ++index) add_pull(3s, last_gateway, 0);
+  scenario.duration = 12s;
+  scenario.drain = 0s;
+  list_statuses(8s, third_gateway);
+  list_statuses(9s, third_gateway, {.limit = 10});
+  list_statuses(10s, third_gateway, {.states = {TransferState::kVisible}});
+  run_fleet();
+  EXPECT_EQ(pages.at(0).statuses.size(), kPullCount);
+  EXPECT_FALSE(pages.at(0).is_truncated);
+  EXPECT_EQ(pages.at(1).statuses, std::vector(pages[0].statuses.end() - 10, pages[0].statuses.end()));
+  EXPECT_TRUE(pages.at(1).is_truncated);
+  EXPECT_TRUE(pages.at(2).statuses.empty());
+}
+
+TEST_P(SimulatedPartitionTest, QueryThatMeetsAPausedOwnerIsAnsweredByTheStandby) {
+  add_pull(3s, last_gateway);
+  add_pass(kStation, 20s, 22s);
+  scenario.events = {{5s, kPause, owner, 10s}};
+  list_statuses(6s, last_gateway);
+  expect_all_visible();
+  EXPECT_EQ(pages.at(0).statuses.size(), 1);
+  EXPECT_EQ(pages.at(0).warning, "");
+}
+
+// The owner stops before the request, during its append or before its reply. It may wake with the request.
+TEST_P(SimulatedPartitionTest, RequestWithoutAKeyIsLoggedOnceIfTheOwnerStops) {
+  add_pass(kStation, 20s, 22s);
+  simulation_case.must_drain = false;
+  simulation_case.maximum_work_delay = 10ms;
+  for (const EventAction fault : {kKill, kPause}) {
+    for (Duration delay = -10ms; delay <= 50ms; delay += 10ms) {
+      std::vector<TransferId> ids;
+      scenario.events = {{5s + delay, fault, owner, 8s}};
+      actions = {{5s, last_gateway, [&](Engine& engine) {
+                    for (const char* name : {"first", "second"}) {
+                      engine.submit_pull(
+                          kSatellite, {.stream = "shards", .name = name},
+                          [&](const TransferStatus& status) { ids.push_back(status.id); },
+                          [](const Error& error) { ADD_FAILURE() << error.what(); });
+                    }
+                  }}};
+      list_statuses(18s, third_gateway);
+      scenario.duration = 19s;
+      scenario.drain = 0s;
+      run_fleet();
+      ASSERT_EQ(pages.back().statuses.size(), 2);
+      EXPECT_THAT(ids, ElementsAre(pages.back().statuses[0].id, pages.back().statuses[1].id));
+    }
+  }
+}
+
+TEST_P(SimulatedPartitionTest, ThirdGatewayServesPullsWhileBothFollowersAreDownAndThenUnloadsThem) {
+  add_pull(3s, last_gateway);
+  add_pull(20s, last_gateway);
+  add_pass(kStation, 12s, 14s);
+  add_pass(kStation, 70s, 72s);
+  scenario.events = {{5s, kKill, owner, 25s}, {5s, kKill, standby, 25s}};
+  expect_local_count(25s, third_gateway, 2);
+  expect_local_count(65s, third_gateway, 1);  // The outcome stays.
+  expect_local_count(65s, last_gateway, 0);
+  const Report report = run_fleet();
+  EXPECT_LT(report.rows[0].visible_time.value(), 14s);
+  EXPECT_THAT(report.rows[1].path, HasSubstr("/00000002/"));
+}
+
+TEST_P(SimulatedPartitionTest, AnyGatewayTakesCommandsForATransferThatItLacks) {
+  add_pull(3s, owner);
+  add_push(20 * kBytesPerSecond);
+  add_pass(kStation, 5s, 7s);
+  add_pass(kStation, 20s, 25s);
+  scenario.events = {{4s, kAbandon, last_gateway}, {10s, kAbandon, third_gateway}};
+  scenario.events[1].transfer_index = 1;
+  for (const RowOutcome& row : run_fleet().rows) EXPECT_EQ(row.state, RowState::kAbandoned);
+}
+
+TEST_P(SimulatedPartitionTest, RefusalSurvivesTheDisksOfAllGateways) {
+  add_push(100 * kBytesPerSecond);
+  scenario.nodes[kSatellite - 1].storage_bytes = 10 * kBytesPerSecond;
+  add_pass(kStation, 3s, 6s);
+  for (const NodeId gateway : ranking) scenario.events.push_back({10s, kWipe, gateway, 1s});
+  scenario.duration = 20s;
+  list_statuses(18s, last_gateway);
+  run_fleet();
+  EXPECT_EQ(pages.at(0).statuses.at(0).state, TransferState::kRefused);
+}
+
+TEST_P(SimulatedPartitionTest, EventsOfOtherGatewaysAreImportedOnce) {
+  add_pull(1s);
+  add_pass(kStation, 3s, 6s);
+  scenario.duration = 20s;
+  scenario.events = {{12s, kWipe, owner, 1s}};
+  for (const Duration time : {10s, 16s, 17s})
+    actions.emplace_back(time, last_gateway, [](Engine& engine) { engine.import_pull_events([](bool) {}); });
+  expect_local_count(9s, last_gateway, 0);
+  actions.emplace_back(19s, last_gateway, [](Engine& engine) {
+    EXPECT_EQ(engine.get_catalog().wait_for_events(0, 10, 0s).size(), 1);
+  });
+  expect_all_visible();
+}
+
+}  // namespace
+}  // namespace obt
