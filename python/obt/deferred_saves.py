@@ -99,6 +99,10 @@ class DeferredSave(Save):
         self._is_ended.set()
 
     def wait_until_written(self) -> None:
+        if saves.is_inside_open_save(self._part_paths[-1]) and not self._writes[-1].done():
+            # The caller is a signal handler, so the part that it has interrupted cannot end first.
+            self._writes[-1].set_exception(ObtError("another save has interrupted it"))
+            self.end()
         futures.wait(self._writes)
 
     def wait_until_committed(self) -> None:

@@ -4,6 +4,7 @@ import contextlib
 import os
 import pickle
 import sys
+import threading
 import time
 import uuid
 from collections.abc import Callable
@@ -36,7 +37,7 @@ def get_world_size() -> int:
 
 def has_job_crashed() -> bool:
     """Whether an uncaught exception has ended the main thread."""
-    return hasattr(sys, "last_value")
+    return hasattr(sys, "last_value") and not threading.main_thread().is_alive()
 
 
 def _is_gloo_thread_runnable() -> bool:

@@ -104,7 +104,7 @@ class Save:
             deferred_save.wait_until_committed()
         if self._should_commit:
             wait_for_previous_save()
-            if self._is_leader() and not self._is_weights_only:
+            if self._is_leader() and (len(self._disks) > 1 or not self._is_weights_only):
                 write_last_label(self._label)
         self._files_before = self._prepare_path(self.path)
 

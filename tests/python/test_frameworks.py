@@ -148,15 +148,23 @@ def test_checkpoint_has_its_late_files_and_all_of_its_dcp_directories(fleet):
     assert hash_files(fleet.list_archive()[1]) == hash_files(fleet.get_job_directory() / "out/step-2")
 
 
-def test_exception_after_dcp_save_commits_nothing(fleet):
+def test_dcp_save_that_a_signal_handler_or_an_exception_interrupts_is_not_committed(fleet):
     source = """
-        import torch, torch.distributed.checkpoint as dcp
-        for step in 1, 2:
-            dcp.save({"weights": torch.ones(1)}, checkpoint_id=f"step-{step}")
-        raise OSError("cannot write step-2/extra.pt")
+        import signal, torch, torch.distributed.checkpoint as dcp
+        state = {"weights": torch.ones(1)}
+        class InterruptedWriter(dcp.FileSystemWriter):
+            def finish(self, *arguments, **options):
+                signal.raise_signal(signal.SIGTERM)
+                super().finish(*arguments, **options)
+        signal.signal(signal.SIGTERM, lambda *_: dcp.save(state, checkpoint_id="on-signal"))
+        dcp.save(state, storage_writer=InterruptedWriter("step-1"))
+        for step in 3, 4:
+            dcp.save(state, checkpoint_id=f"step-{step}")
+        raise OSError("cannot write step-4/extra.pt")
     """
-    assert "step-2 is not committed" in fleet.start_script(source, python=FRAMEWORK_PYTHON).wait(1)
-    assert fleet.list_archived_names() == ["step-1"]
+    output = fleet.start_script(source, python=FRAMEWORK_PYTHON).wait(expected_status=1)
+    assert "step-1 is not committed" in output and "step-4 is not committed" in output
+    assert fleet.list_archived_names() == ["on-signal", "step-3"]
 
 
 def test_ranks_with_different_restores_commit_nothing(fleet):

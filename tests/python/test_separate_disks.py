@@ -96,6 +96,26 @@ def test_fsdp_job_loses_a_satellite_in_mid_save_and_resumes_on_a_standby(large_f
     assert paths == {"0/step-60/.metadata", *(f"{rank}/step-60/__{rank}_0.distcp" for rank in range(4))}
 
 
+def test_trainer_under_torchrun_resumes_after_its_satellites_change(fleet):
+    def run_trainer(nodes):
+        torchrun = [FRAMEWORK_PYTHON, "-m", "torch.distributed.run", "--nnodes=2", "--nproc-per-node=1"]
+        torchrun += ["--master-addr=127.0.0.1", "--local-addr=127.0.0.1", f"--master-port={find_free_port()}"]
+        launcher = ["-m", "obt", "--stream=run7", JOBS / "trainer_job.py"]
+        ranks = [
+            fleet.start_program(*torchrun, f"--node-rank={rank}", *launcher, node=node)
+            for rank, node in enumerate(nodes)
+        ]
+        return re.search(
+            r"RESULT weights=(\w+) step_count=(\d+)", "".join(rank.wait() for rank in ranks)
+        ).groups()
+
+    expected_weights, _ = run_trainer(["sat-01", "sat-02"])
+    wait_until(lambda: list_steps(fleet) == [(0, step, []) for step in (2, 4, 6, 8)])
+    fleet.run_command("archive-1", "rm", "groups/run7/6/1", "groups/run7/8")
+
+    assert run_trainer(["sat-03", "sat-01"]) == (expected_weights, "4")
+
+
 def test_tutorial_prints_what_it_shows(tmp_path):
     variables = {"PYTHONPATH": REPOSITORY / "python", "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": 1}
     check_script_output(extract_script(TUTORIAL), tmp_path, [FRAMEWORK_PYTHON.parent], **variables)

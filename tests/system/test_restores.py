@@ -179,3 +179,17 @@ def test_payload_of_a_restore_is_collected_once_a_push_replaces_it(fleet):
     assert push_checkpoint(fleet, second, "--wait", node="sat-02")["base_object"].endswith(first.name)
     for pattern in ("shards/pulled_bases/*", "shards/data/*/payload", "shards/checkpoints/*"):
         wait_until(lambda pattern=pattern: not list(fleet.store.glob(pattern)), timeout_s=90)
+
+
+@DIRECTORY_ONLY
+def test_encoded_restore_of_a_rank_names_its_own_step(fleet):
+    """Steps 2 and 3 have the same file, so their restores share an encoding."""
+    paths = [write_checkpoint(fleet.directory, step) for step in (1, 2)]
+    for step, path in enumerate([*paths, paths[1]], 1):
+        push_checkpoint(fleet, path, "--group=job", f"--step={step}", "--wait")
+    pulls = [
+        wait_for_pull(fleet, request_pull(fleet, f"groups/job/{step}/0"), path)
+        for step, path in [(1, paths[0]), (2, paths[1]), ("latest", paths[1])]
+    ]
+    assert [pull["group"]["step"] for pull in pulls] == [1, 2, 3]
+    assert [pull["compression_ratio"] for pull in pulls[:2]] == [STANDALONE_RATIO, DELTA_RATIO]

@@ -56,6 +56,11 @@ def _write_for_parent_process(original: Original, arguments: Arguments) -> Any:
         return original()
 
 
+def _complete_write(write: Future[Any], error: BaseException | None) -> None:
+    if not write.done():
+        write.set_exception(error) if error else write.set_result(None)
+
+
 def _save_state_dict(original: Original, arguments: Arguments) -> Any:
     path = _get_directory(arguments["storage_writer"])
     is_background_write = any(
@@ -68,10 +73,10 @@ def _save_state_dict(original: Original, arguments: Arguments) -> Any:
     try:
         with report_exit_during_save(path):
             metadata = original()
-        write.set_result(None)
+        _complete_write(write, None)
         return metadata
     except BaseException as error:
-        write.set_exception(error)
+        _complete_write(write, error)
         raise
     finally:
         save.end_part()
@@ -102,7 +107,7 @@ def _start_write(original: Original, path: Path, write: Future[Any]) -> Any:
 
     def complete_write(error: BaseException | None) -> None:
         _asynchronous_saves.remove(entry)
-        write.set_exception(error) if error else write.set_result(None)
+        _complete_write(write, error)
 
     try:
         response = original()

@@ -24,14 +24,15 @@ std::vector<TransferStatus> select_rank_files(const GroupStep& step) {
   return files;
 }
 
+// A deletion follows the publication of the step that it keeps, so the deletions are read first.
 void PublishedFiles::read_all_logs() const {
+  apply_new_deletions();
   std::vector<BlockingJob> jobs;
   for (const std::string& name : store_->list_children(kPublicationLogsKey)) {
     if (is_log_key(format_log_key(Direction::kPush, name)))
       jobs.emplace_back([this, name] { index_new_records(catalog_, *store_, name); });
   }
   store_->run_jobs(jobs);
-  apply_new_deletions();
 }
 
 void PublishedFiles::visit_group_steps(const GroupHistory& history, std::optional<std::uint64_t> number,
@@ -67,11 +68,14 @@ std::vector<GroupStep> PublishedFiles::select_indexed_steps(const std::string& g
 std::vector<GroupStep> PublishedFiles::select_group_steps(const std::string& group,
                                                           const StepSelector& selector) const {
   const std::uint64_t rebuild_count = catalog_.get_rebuild_count();
-  read_all_logs();
+  const std::string deletions_source = format_group_deletions_source(group);
   // A deletion is recorded before its removal, so a file that is absent in two rounds has vanished.
-  for (std::set<TransferId> absent_ids;; read_all_logs()) {
+  for (std::set<TransferId> absent_ids;;) {
+    const std::uint64_t deletion_count = catalog_.read_position(deletions_source);
+    read_all_logs();
     std::vector<GroupStep> steps = select_indexed_steps(group, selector);
-    bool is_stable = true;
+    // Another thread may have applied the deletion of a step whose successor this round has not read.
+    bool is_stable = catalog_.read_position(deletions_source) == deletion_count;
     for (GroupStep& step : steps) {
       mark_absent_files(step.members);
       for (TransferStatus& member : step.members) {

@@ -347,6 +347,11 @@ class CatalogDatabase::Connection {
     const GroupMember* label = find_group_member(status);
     if (label == nullptr) return;
     if (!has_group_tables()) database.exec(kGroupsSchema);
+    if (status.is_deleted) {
+      execute_statement(
+          "INSERT INTO positions VALUES (?, 1) ON CONFLICT DO UPDATE SET position = position + 1",
+          format_group_deletions_source(label->group));
+    }
     if (status.state != TransferState::kVisible || status.is_deleted)
       return execute_statement("DELETE FROM group_members WHERE cursor = ?", cursor);
     execute_statement("REPLACE INTO group_members VALUES (?, ?, ?, ?, ?, ?, ?)", cursor, label->group,

@@ -27,6 +27,11 @@ struct CatalogChange {
   std::map<std::string, std::uint64_t> positions;  // How far each source of changes has been applied.
 };
 
+// The position of this source rises with each deletion of one of the group's members.
+inline std::string format_group_deletions_source(const std::string& group) {
+  return "group_deletions/" + group;
+}
+
 // Methods block, are thread-safe, and throw kMalformedData if the file is corrupt.
 class CatalogDatabase {
  public:
