@@ -251,6 +251,17 @@ paths:
         "412": {description: "`If-Match` names other content."}
         "416": {description: The range starts after the end of the file.}
         default: *error
+  /v1/transfers/{id}/members:
+    parameters: *id_parameter
+    get:
+      summary: The members of a visible directory. A `Range` of its content, from `offset`, reads one.
+      parameters: [{name: name, in: query, schema: {type: string}, description: "Only this member, with its `span` if the directory has checksums."}]
+      responses:
+        "200":
+          description: >-
+            `members`, each with `name`, `is_directory`, `is_executable`, `size_bytes` and `offset`. The content from `span.begin` to
+            `span.end` is intact if it takes the CRC-64/XZ from `span.begin_crc64` to `span.end_crc64`.
+        default: *error
   /v1/transfers/{id}/delete:
     parameters: *id_parameter
     post:

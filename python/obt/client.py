@@ -160,9 +160,11 @@ class Client:
             timeout=timeout,
         )
 
-    def get(self, selector: str, destination: StrPath, *, force: bool = False) -> Transfer:
-        """Fetches and verifies a visible file, such as "sat-01/checkpoints/latest"."""
-        return self._request_transfer("get", selector, _format_path(destination), force=force)
+    def get(
+        self, selector: str, destination: StrPath, *, member: str | None = None, force: bool = False
+    ) -> Transfer:
+        """Fetches and verifies a visible file, such as "sat-01/checkpoints/latest", or one member of it."""
+        return self._request_transfer("get", selector, _format_path(destination), member=member, force=force)
 
     def wait(self, transfer_id: str, *, timeout: Duration | None = None) -> Transfer:
         """Returns once the transfer is visible. Any other outcome raises CommandError."""

@@ -196,7 +196,8 @@ Json ApiClient::list_shards(const QueryParameters& query) {
   return std::move(Json::parse(perform_call({.target = {"/v1/shards", query}}))["shards"]);
 }
 
-void ApiClient::download_content(const Json& file, std::uint64_t offset, const ByteSink& sink) {
+void ApiClient::download_content(const Json& file, std::uint64_t offset, const ByteSink& sink,
+                                 std::optional<std::uint64_t> end) {
   if (file.contains("object")) {
     // The node decodes a compressed shard from its start, before it can send the bytes at `offset`.
     const HttpCall call{.target = {"/v1/shards/content", {{"name", file["object"]}}},
@@ -212,6 +213,7 @@ void ApiClient::download_content(const Json& file, std::uint64_t offset, const B
   perform_call({.target = {get_transfer_path(file["id"]) + "/content"},
                 .sink = sink,
                 .response_offset = offset,
+                .response_end = end,
                 .stall_timeout = kResponseTimeout});
 }
 

@@ -71,8 +71,9 @@ class ApiClient {
   Json get_json(const std::string& path, const QueryParameters& query = {});
   Json post_json(const std::string& path, const QueryParameters& query = {});
   Json list_shards(const QueryParameters& query);
-  void download_content(const Json& file, std::uint64_t offset,
-                        const ByteSink& sink);  // A transfer or a shard.
+  // `file` is a transfer or a shard. Only a transfer takes `end`.
+  void download_content(const Json& file, std::uint64_t offset, const ByteSink& sink,
+                        std::optional<std::uint64_t> end = std::nullopt);
 
  private:
   std::string perform_call(const HttpCall& call);  // Returns the response body.

@@ -5,6 +5,7 @@
 #include "api/fleet_queries.h"
 #include "archive/backup/transfer_state_copy.h"
 #include "archive/files/catalog_indexer.h"
+#include "archive/files/directory_members.h"
 #include "archive/publication/base_store.h"
 #include "archive/publication/payload_file.h"
 #include "archive/recovery/archive_identity.h"
@@ -277,6 +278,41 @@ HttpResponse download_content(const ApiCall& call) {
   const TransferStatus file = get_existing_file(call);
   return make_content_response(call.request, *file.content,
                                std::bind_front(&PublishedFiles::read_file, call.get_published_files(), file));
+}
+
+HttpResponse list_members(const ApiCall& call) {
+  const TransferStatus file = get_existing_file(call);
+  if (!file.content->is_directory)
+    throw Error(ErrorCode::kInvalidArgument, "{} is no directory, so it has no members", file.path);
+  const std::shared_ptr<ObjectStore> store = call.node.open_file_store();
+  const auto describe_member = [](const std::string& name, const TarMember& member) {
+    JsonWriter document;
+    document.add_field("name", name);
+    document.add_field("is_directory", member.is_directory);
+    document.add_field("is_executable", member.is_executable);
+    document.add_field("size_bytes", member.size_bytes);
+    document.add_field("offset", member.offset);
+    return document;
+  };
+  std::vector<JsonWriter> members;
+  if (const std::string name = get_parameter(call.query, "name"); name.empty()) {
+    for (const auto& [path, member] : list_directory_members(*store, describe_object(file), *file.content))
+      members.push_back(describe_member(path, member));
+  } else if (const auto located = find_directory_member(*store, describe_object(file), *file.content, name)) {
+    members.push_back(describe_member(name, located->member));
+    if (const std::optional<MemberSpan>& span = located->span) {
+      members.back().add_field("span", Json{{"begin", span->range.begin},
+                                            {"end", span->range.end},
+                                            {"begin_crc64", fmt::format("{:016x}", span->begin_crc)},
+                                            {"end_crc64", fmt::format("{:016x}", span->end_crc)}});
+    }
+  } else {
+    throw Error(ErrorCode::kNotFound, "{} has no member '{}'; `obt ls {} --members` lists them", file.path,
+                name, call.id_text);
+  }
+  JsonWriter document;
+  document.add_field("members", members);
+  return make_json_response(document);
 }
 
 HttpResponse verify_content(const ApiCall& call) {

@@ -100,6 +100,7 @@ HttpResponse show_advice(const ApiCall& call);
 // file_handlers.cpp
 HttpResponse list_files(const ApiCall& call);
 HttpResponse download_content(const ApiCall& call);
+HttpResponse list_members(const ApiCall& call);
 HttpResponse verify_content(const ApiCall& call);
 HttpResponse delete_file(const ApiCall& call);
 HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& file);

@@ -262,8 +262,10 @@ HttpResult HttpClient::send_request(const HttpCall& call, LocalBodySender* local
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
   curl_easy_setopt(handle, CURLOPT_MAXAGE_CONN, kMaximumIdleSeconds);
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kTransferBufferBytes);
-  if (call.response_offset > 0)
-    curl_easy_setopt(handle, CURLOPT_RANGE, fmt::format("{}-", call.response_offset).c_str());
+  if (call.response_offset > 0 || call.response_end) {
+    const std::string last_offset = call.response_end ? std::to_string(*call.response_end - 1) : "";
+    curl_easy_setopt(handle, CURLOPT_RANGE, fmt::format("{}-{}", call.response_offset, last_offset).c_str());
+  }
   if (!call.expected_entity_tag.empty())
     curl_slist_append(headers.get(), ("If-Match: " + call.expected_entity_tag).c_str());
   if (call.source) configure_upload(state, headers.get());

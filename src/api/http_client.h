@@ -12,12 +12,13 @@ struct HttpCall {
   HttpTarget target;
   // The request body, if any. An exception from it aborts the upload and propagates to the caller.
   ByteSource source;
-  std::optional<std::uint64_t> body_bytes;  // nullopt: `source` is sent in chunks.
-  ByteSink sink;                            // If set, it receives the body of a successful response.
-  std::uint64_t response_offset = 0;        // Requests the response body from this offset on.
-  std::optional<Duration> stall_timeout;    // The longest wait for the next bytes of the response.
-  std::string expected_entity_tag;          // For If-Match, unless it is empty.
-  std::optional<LocalSource> local_source;  // The bytes of `source`, for a server on this machine.
+  std::optional<std::uint64_t> body_bytes;    // nullopt: `source` is sent in chunks.
+  ByteSink sink;                              // If set, it receives the body of a successful response.
+  std::uint64_t response_offset = 0;          // Requests the response body from this offset on.
+  std::optional<std::uint64_t> response_end;  // And up to this one. A proxy may send more.
+  std::optional<Duration> stall_timeout;      // The longest wait for the next bytes of the response.
+  std::string expected_entity_tag;            // For If-Match, unless it is empty.
+  std::optional<LocalSource> local_source;    // The bytes of `source`, for a server on this machine.
 };
 
 struct HttpResult {

@@ -43,6 +43,7 @@ const Route kRoutes[] = {
     {"POST", "/v1/transfers/{id}/abandon", abandon_transfer, {"predecessors"}},
     {"POST", "/v1/transfers/{id}/priority", set_priority, {"priority"}},
     {"GET", "/v1/transfers/{id}/content", download_content},
+    {"GET", "/v1/transfers/{id}/members", list_members, {"name"}},
     {"POST", "/v1/transfers/{id}/verify", verify_content},
     {"GET", "/v1/files", list_files, {"node", "stream", "sequence", "name", "state", "limit", "before"}},
     {"POST", "/v1/transfers/{id}/delete", delete_file},

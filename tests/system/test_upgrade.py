@@ -66,6 +66,10 @@ def test_stored_transfers_are_listed_and_finish(released_cluster, tmp_path):
         assert all(Path(file["path"]).exists() for file in cluster.run_json(node, "ls")["files"])
     check_stream(tmp_path / "archive/objects/sat-01/checkpoints", EXPECTED_PUSHES, sources)
     check_stream(tmp_path / "data/sat-01/inbox/shards", EXPECTED_PULLS, sources)
+    member = cluster.run_command(
+        "archive-1", "get", "sat-01/checkpoints/4", "-", "--member", "weights"
+    ).stdout
+    assert member == (sources / "tree/weights").read_text()
 
     for name, sequence in (("large", 3), ("partial", 5)):
         assert push_path(cluster, sources / name, "--idempotency-key", name)["sequence"] == sequence

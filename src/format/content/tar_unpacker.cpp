@@ -7,11 +7,14 @@
 #include <utility>
 
 #include "base/core/error.h"
+#include "format/content/containers/tar_header.h"
 
 namespace obt {
 namespace {
 
 constexpr std::uint64_t kJobBytes = 16 * kMebibyte;
+constexpr std::size_t kMaximumHeaderReadBytes = 256 * kKibibyte;
+constexpr std::uint64_t kMaximumSmallMemberBytes = 16 * kKibibyte;
 constexpr std::size_t kMaximumExtentsPerJob = 32;
 // A Path stores each of its components separately, in about 50 bytes.
 constexpr std::size_t kMaximumSyncedComponentCount = 262'144;
@@ -60,15 +63,16 @@ void copy_extents(FileSystem& file_system, const Path& tar_path, const std::vect
 
 class HeaderReader {
  public:
-  HeaderReader(FileSystem& file_system, const Path& tar_path)
-      : input_(file_system.open_file(tar_path, OpenMode::kRead, CacheMode::kBuffered)),
-        input_size_(input_->get_size()) {}
+  HeaderReader(RangeReader read_range, Range range)
+      : read_range_(std::move(read_range)), range_(range), input_offset_(range.begin) {}
 
-  TarMembers read_members() {
+  TarMembers read_members(std::size_t maximum_header_count) {
     archive_read_support_format_tar(reader_.get());
     check_result(archive_read_open2(reader_.get(), this, nullptr, read_input, skip_input, nullptr));
     archive_entry* entry = nullptr;
-    while (check_result(archive_read_next_header(reader_.get(), &entry)) != ARCHIVE_EOF) add_entry(entry);
+    while (header_count_ < maximum_header_count &&
+           check_result(archive_read_next_header(reader_.get(), &entry)) != ARCHIVE_EOF)
+      add_entry(entry);
     return std::move(members_);
   }
 
@@ -77,8 +81,12 @@ class HeaderReader {
   static la_ssize_t read_input(archive* /*reader*/, void* context, const void** data) {
     auto& self = *static_cast<HeaderReader*>(context);
     try {
-      const std::size_t size = self.input_->read_at(self.input_offset_, self.input_buffer_);
+      const std::size_t size =
+          std::min<std::uint64_t>(self.read_bytes_, subtract_saturating(self.range_.end, self.input_offset_));
+      self.input_buffer_.resize(size);
+      if (size > 0) self.read_range_(self.input_offset_, self.input_buffer_);
       self.input_offset_ += size;
+      self.read_bytes_ = std::min(2 * self.read_bytes_, kMaximumHeaderReadBytes);
       *data = self.input_buffer_.data();
       return size;
     } catch (const Error&) {
@@ -88,7 +96,9 @@ class HeaderReader {
   }
 
   static la_int64_t skip_input(archive* /*reader*/, void* context, la_int64_t size) {
-    static_cast<HeaderReader*>(context)->input_offset_ += size;
+    auto& self = *static_cast<HeaderReader*>(context);
+    self.input_offset_ += size;
+    if (static_cast<std::uint64_t>(size) > kMaximumSmallMemberBytes) self.read_bytes_ = kTarBlockBytes;
     return size;
   }
 
@@ -110,9 +120,9 @@ class HeaderReader {
     }
     if (archive_entry_sparse_count(entry) > 0) throw make_entry_error(name, "is a sparse file");
     const TarMember member{.is_executable = (archive_entry_perm(entry) & S_IXUSR) != 0,
-                           .offset = static_cast<std::uint64_t>(archive_filter_bytes(reader_.get(), 0)),
+                           .offset = range_.begin + archive_filter_bytes(reader_.get(), 0),
                            .size_bytes = static_cast<std::uint64_t>(archive_entry_size(entry))};
-    if (member.size_bytes > input_size_ - member.offset)
+    if (member.size_bytes > range_.end - member.offset)
       throw make_entry_error(name, "extends beyond the archive");
     add_directories(get_parent_name(path));
     if (path.empty() || !members_.emplace(path, member).second)
@@ -140,10 +150,11 @@ class HeaderReader {
     }
   }
 
-  std::unique_ptr<File> input_;
-  std::uint64_t input_size_;
-  std::uint64_t input_offset_ = 0;
-  std::array<std::uint8_t, kDirectIoAlignment> input_buffer_{};
+  const RangeReader read_range_;
+  const Range range_;
+  std::uint64_t input_offset_;
+  std::size_t read_bytes_ = kTarBlockBytes;  // It grows while the members are small.
+  Bytes input_buffer_;
   std::exception_ptr input_error_;
   TarMembers members_;
   std::size_t header_count_ = 0;
@@ -206,8 +217,17 @@ std::vector<Extent> create_tree(FileSystem& file_system, const Path& tar_path, c
 
 }  // namespace
 
+TarMembers list_tar_members(const RangeReader& read_range, Range range, std::size_t maximum_header_count) {
+  return HeaderReader(read_range, range).read_members(maximum_header_count);
+}
+
 TarMembers list_tar_members(FileSystem& file_system, const Path& tar_path) {
-  return HeaderReader(file_system, tar_path).read_members();
+  const auto file = file_system.open_file(tar_path, OpenMode::kRead, CacheMode::kBuffered);
+  const auto read_range = [&](std::uint64_t offset, MutableByteView bytes) {
+    if (file->read_at(offset, bytes) < bytes.size())
+      throw Error(ErrorCode::kIo, "{} was truncated while it was read", tar_path.string());
+  };
+  return list_tar_members(read_range, {0, file->get_size()});
 }
 
 bool has_equal_members(const TarMembers& members, std::span<const TarEntry> entries) {

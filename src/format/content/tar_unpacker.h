@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "format/content/payload/block_format.h"
 #include "format/content/tar_packer.h"
 #include "format/content/write_checksums.h"
 
@@ -25,6 +26,9 @@ using TarMembers = std::map<std::string, TarMember>;  // By relative path, with 
 
 // Reads only the headers. Throws kInvalidArgument if begin_unpacking() would refuse the archive.
 TarMembers list_tar_members(FileSystem& file_system, const Path& tar_path);
+// The same for the first entries in `range`, which has whole entries.
+TarMembers list_tar_members(const RangeReader& read_range, Range range,
+                            std::size_t maximum_header_count = SIZE_MAX);
 
 // Whether `entries` have exactly the names, types, sizes and executable bits of `members`.
 bool has_equal_members(const TarMembers& members, std::span<const TarEntry> entries);

@@ -10,6 +10,7 @@
 #include "base/platform/posix_file_system.h"
 #include "base/platform/process_settings.h"
 #include "base/platform/signal_descriptor.h"
+#include "base/platform/source_file.h"
 #include "format/content/chunk_pipeline.h"
 #include "format/content/tar_packer.h"
 #include "format/manifest/hash_chain.h"
@@ -74,7 +75,74 @@ class DownloadDirectory {
   bool is_kept_ = false;
 };
 
-// Hashes and writes a file's bytes, and continues at the same offset when the connection breaks.
+bool wait_until_healthy(ApiClient& client, MonotonicTime deadline,
+                        const std::function<bool()>& is_cancelled) {
+  while (!is_cancelled() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kReconnectInterval);
+    if (client.is_healthy()) return true;
+  }
+  return false;
+}
+
+// Continues at the same offset when the connection breaks.
+void receive_content(ApiClient& client, const Json& transfer, Range range, const ByteSink& sink,
+                     const std::function<bool()>& is_cancelled) {
+  const auto end = range.end < transfer["size_bytes"] ? std::optional(range.end) : std::nullopt;
+  std::optional<MonotonicTime> deadline;
+  std::uint64_t retry_offset = 0;
+  const auto handle_bytes = [&](ByteView bytes) {
+    if (end) bytes = bytes.first(std::min(bytes.size(), range.size()));
+    sink(bytes);
+    range.begin += bytes.size();
+    deadline = std::chrono::steady_clock::now() + kReconnectTimeout;
+  };
+  while (range.begin == 0 || range.begin < range.end) {
+    try {
+      return client.download_content(transfer, range.begin, handle_bytes, end);
+    } catch (const ProxyUnavailableError&) {
+      // The proxy may answer /health itself, so the request is repeated until the deadline.
+      if (!deadline || !wait_until_healthy(client, *deadline, is_cancelled)) throw;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kUnavailable || !deadline || range.begin == retry_offset ||
+          !wait_until_healthy(client, *deadline, is_cancelled))
+        throw;
+      retry_offset = range.begin;
+    }
+  }
+}
+
+// Passes the member's content to `sink`, and then throws unless it is intact.
+void receive_member(ApiClient& client, const Json& transfer, const Json& member, const ByteSink& sink,
+                    const std::function<bool()>& is_cancelled) {
+  retain_freed_memory();
+  const Json span = member.value("span", Json());
+  const Range range = span.is_null() ? Range{0, transfer["size_bytes"]} : Range{span["begin"], span["end"]};
+  const std::uint64_t content_offset = member["offset"].get<std::uint64_t>() - range.begin;
+  const Range content{content_offset, content_offset + member["size_bytes"].get<std::uint64_t>()};
+  ChunkPipeline chunks(
+      {.segment_bytes = span.is_null() ? kMaximumSegmentBytes : 0, .write_chunk = [&](const Fragment& chunk) {
+         const Range part{std::max(chunk.offset, content.begin),
+                          std::min(chunk.get_range().end, content.end)};
+         if (part.begin < part.end)
+           sink(chunk.data.get_view().subspan(part.begin - chunk.offset, part.size()));
+       }});
+  std::uint64_t crc = span.is_null() ? 0 : std::stoull(span["begin_crc64"].get<std::string>(), nullptr, 16);
+  const auto handle_bytes = [&](ByteView bytes) {
+    crc = compute_crc64(bytes, crc);
+    chunks.append_bytes(bytes);
+  };
+  receive_content(client, transfer, range, handle_bytes, is_cancelled);
+  chunks.finish_stream();
+  const std::string checksum = span.is_null() ? format_hex(chunks.get_digest()) : fmt::format("{:016x}", crc);
+  const std::string expected_checksum = span.is_null() ? transfer["sha256"] : span["end_crc64"];
+  if (checksum == expected_checksum && chunks.get_size() == range.size()) return;
+  throw Error(ErrorCode::kMalformedData,
+              "{} is corrupt in the range [{}, {}), which holds {}: {}={}, expected {}",
+              transfer["path"].get<std::string>(), range.begin, range.end, member["name"].get<std::string>(),
+              span.is_null() ? "sha256" : "crc64", checksum, expected_checksum);
+}
+
+// Hashes and writes a file's bytes.
 class Download {
  public:
   Download(ApiClient& client, const Json& transfer, ByteSink sink)
@@ -92,7 +160,11 @@ class Download {
   void fetch_remainder(const std::function<bool()>& is_cancelled) {
     std::exception_ptr error;
     for (const BlockingJob& step : std::to_array<BlockingJob>(
-             {[&] { receive_remainder(is_cancelled); }, [&] { chunks_.finish_stream(); }})) {
+             {[&] {
+                receive_content(client_, transfer_, {get_offset(), transfer_["size_bytes"]},
+                                std::bind_front(&ChunkPipeline::append_bytes, &chunks_), is_cancelled);
+              },
+              [&] { chunks_.finish_stream(); }})) {
       try {
         step();
       } catch (const Error&) {
@@ -114,35 +186,6 @@ class Download {
   void write_chunk(const Fragment& chunk) {
     const std::uint64_t begin = std::max<std::uint64_t>(chunk.offset, skipped_bytes_);
     if (begin < chunk.get_range().end) sink_(chunk.data.get_view().subspan(begin - chunk.offset));
-  }
-
-  void receive_remainder(const std::function<bool()>& is_cancelled) {
-    std::optional<MonotonicTime> deadline;
-    std::uint64_t retry_offset = 0;
-    while (get_offset() == 0 || get_offset() < transfer_["size_bytes"]) {
-      try {
-        return client_.download_content(transfer_, get_offset(), [&](ByteView bytes) {
-          chunks_.append_bytes(bytes);
-          deadline = std::chrono::steady_clock::now() + kReconnectTimeout;
-        });
-      } catch (const ProxyUnavailableError&) {
-        // The proxy may answer /health itself, so the request is repeated until the deadline.
-        if (!deadline || !wait_for_node(*deadline, is_cancelled)) throw;
-      } catch (const Error& error) {
-        if (error.get_code() != ErrorCode::kUnavailable || !deadline || get_offset() == retry_offset ||
-            !wait_for_node(*deadline, is_cancelled))
-          throw;
-        retry_offset = get_offset();
-      }
-    }
-  }
-
-  bool wait_for_node(MonotonicTime deadline, const std::function<bool()>& is_cancelled) {
-    while (!is_cancelled() && std::chrono::steady_clock::now() < deadline) {
-      std::this_thread::sleep_for(kReconnectInterval);
-      if (client_.is_healthy()) return true;
-    }
-    return false;
   }
 
   ApiClient& client_;
@@ -199,12 +242,27 @@ void move_download(const Path& staged_path, const Path& destination, RenameMode 
   PosixFileSystem().rename_path(staged_path, destination, RenameMode::kReplace);
 }
 
+Path complete_member_download(ApiClient& client, const Json& transfer, DownloadDirectory& staging) {
+  const Json& member = transfer["member"];
+  Path path = staging.get_path() / "member";
+  DownloadFiles files(path, /*is_archive=*/false);
+  receive_member(client, transfer, member, std::bind_front(&DownloadFiles::append_bytes, &files),
+                 [&] { return staging.is_interrupted(); });
+  if (member["is_executable"] == true) {
+    const auto mode = static_cast<mode_t>(std::filesystem::status(path).permissions());
+    std::filesystem::permissions(path, static_cast<std::filesystem::perms>(mode | (mode & 0444) >> 2));
+  }
+  files.sync_file();
+  return path;
+}
+
 Path stage_download(ApiClient& client, const Json& transfer, DownloadDirectory& staging) {
   client.set_cancellation_check([&] { return staging.is_interrupted(); });
   // The client outlives `staging`.
   const std::shared_ptr<void> check_reset(
       nullptr, [&](void*) { client.set_cancellation_check([] { return false; }); });
-  return complete_download(client, transfer, staging);
+  return (transfer.contains("member") ? complete_member_download : complete_download)(client, transfer,
+                                                                                      staging);
 }
 
 }  // namespace
@@ -248,6 +306,11 @@ void check_destination(const Path& destination, const Json& file, bool should_re
 
 ExitStatus fetch_file(ClientSession& session, Json file, const std::string& name, const Path& target,
                       bool should_replace) {
+  const Json fetched = file.value("member", file);
+  if (target == "-" && file.contains("member")) {
+    receive_member(session.client, file, fetched, write_standard_output, [] { return false; });
+    return ExitStatus::kSuccess;
+  }
   if (target == "-") {
     Download download(session.client, file, write_standard_output);
     download.fetch_remainder([] { return false; });
@@ -257,13 +320,29 @@ ExitStatus fetch_file(ClientSession& session, Json file, const std::string& name
   validate_file_name(name);
   const bool is_parent = !target.has_filename() || std::filesystem::is_directory(target);
   const Path destination = is_parent ? target / name : target;
-  check_destination(destination, file, should_replace);
+  check_destination(destination, fetched, should_replace);
   download_to_path(session.client, file, destination,
                    should_replace ? RenameMode::kReplace : RenameMode::kNoReplace);
   file["destination"] = destination;
   session.print_result(file,
-                       format_table({{destination, format_bytes(file["size_bytes"]), "sha256 verified"}}));
+                       format_table({{destination, format_bytes(fetched["size_bytes"]),
+                                      fetched.contains("span") ? "crc64 verified" : "sha256 verified"}}));
   return ExitStatus::kSuccess;
+}
+
+ExitStatus fetch_member(ClientSession& session, Json directory, const Path& name, const Path& target,
+                        bool should_replace) {
+  const Json member =
+      session.client.get_json(format_members_path(directory["id"]), {{"name", name}})["members"].at(0);
+  if (member["is_directory"] == true)
+    throw UsageError(fmt::format("--member {} is a directory; name one of its files", name.string()));
+  if (!member.contains("span") && directory["size_bytes"] > kMebibyte) {
+    fmt::print(stderr,
+               "obt: {} has no checksums of its members, so all of its {} are read to verify this one\n",
+               directory["path"].get<std::string>(), format_bytes(directory["size_bytes"]));
+  }
+  directory["member"] = member;
+  return fetch_file(session, std::move(directory), name.filename(), target, should_replace);
 }
 
 }  // namespace obt

@@ -18,5 +18,9 @@ void check_destination(const Path& destination, const Json& file, bool should_re
 // output gets a directory as its tar archive, and the call throws after the last byte if the hash differs.
 ExitStatus fetch_file(ClientSession& session, Json file, const std::string& name, const Path& target,
                       bool should_replace);
+inline std::string format_members_path(const std::string& id) { return "/v1/transfers/" + id + "/members"; }
+// `obt get --member`, with a `target` as above.
+ExitStatus fetch_member(ClientSession& session, Json directory, const Path& name, const Path& target,
+                        bool should_replace);
 
 }  // namespace obt

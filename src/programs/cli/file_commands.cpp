@@ -23,6 +23,8 @@ struct FileOptions {
   QueryParameters filters;
   std::optional<std::uint64_t> limit;
   Path destination = ".";
+  std::optional<std::string> member;
+  bool lists_members = false;
   bool should_replace = false;
   std::int32_t job_count = 16;
 };
@@ -46,7 +48,18 @@ Json select_files(ClientSession& session, const FileOptions& options, std::uint6
   return {{"truncated", false}, {"files", Json::array({transfer})}};
 }
 
+ExitStatus print_members(ClientSession& session, const std::string& selector) {
+  const Json page = session.client.get_json(format_members_path(resolve_transfer_id(session, selector)));
+  std::vector<TableRow> rows = {{"SIZE", "MEMBER"}};
+  for (const Json& member : page["members"]) {
+    if (member["is_directory"] == false) rows.push_back({format_bytes(member["size_bytes"]), member["name"]});
+  }
+  session.print_result(page, format_table(rows));
+  return ExitStatus::kSuccess;
+}
+
 ExitStatus run_ls(ClientSession& session, const FileOptions& options) {
+  if (options.lists_members) return print_members(session, options.selector);
   if (const auto prefix = parse_shard_selector(session, options.selector))
     return print_shards(session, *prefix, options.filters.at("state") == "deleted");
   if (const auto query = parse_group_selector(session, options.selector)) {
@@ -80,7 +93,37 @@ Json select_download(ClientSession& session, const FileOptions& options) {
   return transfer;
 }
 
+// The one rank of a step that has the member.
+Json select_rank_with_member(ApiClient& client, QueryParameters query, const std::string& member) {
+  if (!query.contains("step")) throw UsageError("--member needs a step: write groups/GROUP/STEP");
+  query["usable"] = "true";
+  Json files = client.get_json("/v1/groups", query)["files"];
+  std::erase_if(files.get_ref<Json::array_t&>(), [&](const Json& file) {
+    if (file["is_directory"] == false) return true;
+    const Json members = client.get_json(format_members_path(file["id"]))["members"];
+    return std::ranges::none_of(members, [&](const Json& other) { return other["name"] == Json(member); });
+  });
+  if (files.size() == 1) return files.front();
+  throw Error(ErrorCode::kNotFound, "{} ranks of the step have the member '{}'{}", files.size(), member,
+              files.empty() ? "" : ": select one with groups/GROUP/STEP/RANK");
+}
+
+ExitStatus run_member_get(ClientSession& session, const FileOptions& options) {
+  const std::string member = Path(*options.member).lexically_normal();
+  if (member.empty()) throw UsageError("--member names no file");
+  if (parse_shard_selector(session, options.selector))
+    throw UsageError(
+        "--member needs a pushed directory; `obt put --each` stores files as shards of their own");
+  const auto query = parse_group_selector(session, options.selector);
+  return fetch_member(session,
+                      query && !query->contains("rank")
+                          ? select_rank_with_member(session.client, *query, member)
+                          : select_download(session, options),
+                      member, options.destination, options.should_replace);
+}
+
 ExitStatus run_get(ClientSession& session, const FileOptions& options) {
+  if (options.member) return run_member_get(session, options);
   if (const auto name = parse_shard_selector(session, options.selector))
     return fetch_shards(session, *name, options.destination, options.should_replace);
   if (const auto query = parse_group_selector(session, options.selector); query && !query->contains("rank"))
@@ -260,6 +303,7 @@ void register_ls(Command command) {
   command.add_option("selector", &options.selector, "The files to list; by default all");
   command.add_option("--stream", &options.filters["stream"], "Only this stream");
   command.add_option("--name", &options.filters["name"], "Only files with this name");
+  command.add_flag("--members", &options.lists_members, "List the files in one directory instead");
   command.add_option("--state", &options.filters["state"], "Which files to list (default: visible)")
       .set_choices({"visible", "recovered", "deleted", "reappeared"});
   command.add_option("--limit", &options.limit,
@@ -275,6 +319,7 @@ void register_get(Command command) {
   command.add_option(
       "destination,-o,--output", &options.destination,
       "A new path, a directory (existing, or ending in /), or - for standard output (default: .)");
+  command.add_option("--member", &options.member, "Only this file of a directory").set_value_name("FILE");
   command.add_flag("--force", &options.should_replace, "Replace an existing file");
   command.set_footer(
       fmt::format("{}Example: obt get sat-01/checkpoints/12 restored --node archive-1", kSelectorHelp));

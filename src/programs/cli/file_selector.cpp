@@ -90,7 +90,9 @@ QueryParameters parse_selector(ClientSession& session, const std::string& select
     } else if (session.node.role == Role::kOrbital) {
       components["name"] += '/' + component.native();
     } else {
-      throw UsageError(fmt::format("selector '{}' has components after NAME", selector));
+      throw UsageError(fmt::format(
+          "selector '{}' has components after NAME; `obt get --member` fetches a file of a directory",
+          selector));
     }
   }
   for (const auto& [name, value] : components) {

@@ -24,6 +24,11 @@ class FileReader {
     if (S_ISFIFO(version_.status.st_mode)) fcntl(file_.get(), F_SETPIPE_SZ, static_cast<int>(kMebibyte));
   }
 
+  // Standard input shares its offset with the caller, and a node that reads the file itself does not move it.
+  ~FileReader() {
+    if (local_end_offset_) lseek(file_.get(), *local_end_offset_, SEEK_SET);
+  }
+
   std::optional<std::uint64_t> get_remaining_bytes() const { return remaining_bytes_; }
 
   std::size_t read_bytes(MutableByteView buffer) {
@@ -43,8 +48,9 @@ class FileReader {
 
   bool is_local() const { return remaining_bytes_ && is_local_regular_file(file_.get()); }
 
-  void write_parts(const ByteSink& /*write_bytes*/, const FileRangeSink& write_file) const {
+  void write_parts(const ByteSink& /*write_bytes*/, const FileRangeSink& write_file) {
     const std::uint64_t offset = lseek(file_.get(), 0, SEEK_CUR);
+    local_end_offset_ = offset + *remaining_bytes_;
     write_file(file_.get(), {offset, offset + *remaining_bytes_});
   }
 
@@ -73,6 +79,7 @@ class FileReader {
   WriteDetector detector_;
   FileVersion version_ = detector_.watch_file(file_.get());
   std::optional<std::uint64_t> remaining_bytes_;
+  std::optional<off_t> local_end_offset_;
   bool is_first_read_ = true;
 };
 

@@ -29,6 +29,10 @@ std::optional<std::uint64_t> parse_tar_member_size(ByteView header) {
   return size;
 }
 
+bool is_tar_extension_header(ByteView header) {
+  return std::string_view("LKxg").find(static_cast<char>(header[kTypeFlagOffset])) != std::string_view::npos;
+}
+
 Range TarHeaderWalker::parse_header(ByteView header) {
   const std::optional<std::uint64_t> size_bytes = parse_tar_member_size(header);
   const Range content{get_header_range().end, get_header_range().end + size_bytes.value_or(0)};

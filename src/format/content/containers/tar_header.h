@@ -13,6 +13,8 @@ inline constexpr std::size_t kTarBlockBytes = 512;
 // `header` has kTarBlockBytes. Returns nullopt if it is no tar header.
 std::optional<std::uint64_t> parse_tar_member_size(ByteView header);
 
+bool is_tar_extension_header(ByteView header);  // It has a long name or pax attributes of the next entry.
+
 // Follows the headers of an archive. It ignores extended headers, so its results are hints.
 class TarHeaderWalker {
  public:

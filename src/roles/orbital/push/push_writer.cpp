@@ -1,5 +1,7 @@
 #include "roles/orbital/push/push_writer.h"
 
+#include "format/content/member_checksums.h"
+
 namespace obt {
 namespace {
 
@@ -15,8 +17,14 @@ void PushWriter::write_file(const ByteSource& source, const StorageRequester& re
   const std::shared_ptr<void> closer_reset(nullptr, [this](void*) { set_source_closer({}); });
   request_storage_ = request_storage;
   if (request_storage) payload_->set_space_requester(std::bind_front(&PushWriter::request_disk_space, this));
+  MemberChecksumBuilder member_checksums;
+  const ByteSource read_file = [&](MutableByteView buffer) {
+    const std::size_t count = source(buffer);
+    if (content_.is_directory) member_checksums.append_bytes(buffer.first(count));
+    return count;
+  };
   try {
-    file_ = plan_ ? encode_file(source) : copy_file(source);
+    file_ = plan_ ? encode_file(read_file) : copy_file(read_file);
     payload_->finish_writing();
   } catch (const Refusal&) {
     return;
@@ -28,6 +36,7 @@ void PushWriter::write_file(const ByteSource& source, const StorageRequester& re
   describe_payload(content_, file_, payload_bytes_, payload_->get_sha256());
   file_.slice_states.add_prefix(payload_->get_slice_states(),
                                 file_.sha256 ? file_.verbatim_bytes : file_.size_bytes);
+  content_.member_checksums = member_checksums.encode_checksums();
   content_.slice_states = file_.slice_states.list_states(file_.size_bytes);
 }
 

@@ -1,0 +1,113 @@
+"""The fsspec file system obt://, with the frameworks that read through it."""
+
+import textwrap
+
+from job_support import FRAMEWORK_PYTHON, requires_frameworks
+
+pytestmark = requires_frameworks
+
+PRELUDE = """
+import os, pathlib, pickle, random, unittest, fsspec, obt, obt.filesystem
+
+satellite = obt.Client("sat-01")
+assert_raises = unittest.TestCase().assertRaises
+
+def push_files(name, contents, **options):
+    for member, content in contents.items():
+        pathlib.Path(name, member).parent.mkdir(parents=True, exist_ok=True)
+        pathlib.Path(name, member).write_bytes(content)
+    satellite.run_command("push", name, stream="run", wait=True, **options)
+"""
+
+
+def run_on_ground(fleet, source):
+    fleet.start_program(FRAMEWORK_PYTHON, "-c", PRELUDE + textwrap.dedent(source), node="archive-1").wait()
+
+
+def test_paths_list_and_read_like_a_directory_tree(fleet):
+    source = """
+        content = os.urandom(20_000_000)
+        push_files("step-1", {"a/b c%": b"one\\ntwo\\n", "empty": b"", "large": content})
+        satellite.push("step-1/a/b c%", "logs", wait=True)
+        obt.Client().run_command("put", "step-1/a/b c%", "corpus/part/0")
+        files = fsspec.filesystem("obt")
+        step = "sat-01/run/00000001/step-1"
+        members = [f"{step}/{name}" for name in ("a/b c%", "empty", "large")]
+        assert files.find("") == ["sat-01/logs/00000001/b c%", *members, "shards/corpus/part/0"]
+        for path in (members[0], "sat-01/run/latest/a/b c%", "sat-01/logs/latest", "shards/corpus/part/0"):
+            with fsspec.open(f"obt://{path}", "rt") as file:
+                assert list(file) == ["one\\n", "two\\n"]
+        assert files.cat(f"{step}/empty") == b"" and files.size(f"{step}/large") == len(content)
+        assert pickle.loads(pickle.dumps(files)).cat_file(f"{step}/large", -10) == content[-10:]
+        generator = random.Random(1)
+        with files.open(f"{step}/large") as file:
+            assert file.read() == content
+            for _ in range(300):
+                distance = generator.randrange(-1, 2) * int(10 ** generator.uniform(0, 7.3))
+                offset = max(0, file.tell() + distance)
+                offset = generator.choice([offset, offset, offset % len(content)])
+                size_bytes = int(10 ** generator.uniform(0, 6.5))
+                file.seek(offset)
+                assert file.read(size_bytes) == content[offset : offset + size_bytes]
+        for path in ("x", "sat-01/x", "sat-01/run/2", "sat-01/run/x", f"{step}/x", "groups/x/1", "shards/x"):
+            assert_raises(FileNotFoundError, files.info, path)
+        assert_raises(IsADirectoryError, files.open, step)
+        assert_raises(OSError, files.open, f"{step}/new", "wb")
+        assert_raises(OSError, files.rm, step)
+    """
+    run_on_ground(fleet, source)
+
+
+def test_latest_never_mixes_two_checkpoints(fleet):
+    source = """
+        def push_step(step):
+            push_files(f"step-{step}", dict.fromkeys("ab", bytes([step]) * 1_000_000))
+
+        push_step(1)
+        files = fsspec.filesystem("obt")
+        first_file, second_file = (files.open("obt://sat-01/run/latest/a") for _ in range(2))
+        assert first_file.read(1) == b"\\1"
+        push_step(2)
+        assert set(first_file.read()) == set(files.cat("sat-01/run/latest/b")) == {1}
+        assert files.resolve_url("sat-01/run/latest/b") == "obt://sat-01/run/00000001/b"
+        assert set(fsspec.filesystem("obt").cat("sat-01/run/latest/b")) == {2}
+        files.invalidate_cache()
+        assert set(files.cat("sat-01/run/latest/b")) == {2}
+        obt.Client().run_command("rm", "sat-01/run/1")
+        assert_raises(FileNotFoundError, second_file.read)
+    """
+    run_on_ground(fleet, source)
+
+
+def test_frameworks_load_a_push_and_a_step_in_place(fleet):
+    source = """
+        import safetensors.torch, torch, torch.distributed.checkpoint as dcp
+
+        def assert_equal(result):
+            assert all(result[name].equal(tensor) for name, tensor in tensors.items())
+
+        tensors = {str(index): torch.randn(10 ** (index % 7)) for index in range(20)}
+        dcp.save(tensors, storage_writer=dcp.FileSystemWriter("step", thread_count=2))
+        torch.save(tensors, "step/model.pt")
+        safetensors.torch.save_file(tensors, "step/model.safetensors")
+        satellite.push("step", "whole", wait=True)
+        for rank, names in enumerate([(".metadata", "__0_0.distcp"), ("__0_1.distcp",)]):
+            contents = {name: pathlib.Path("step", name).read_bytes() for name in names}
+            contents["state"] = bytes([rank])
+            push_files(f"rank-{rank}", contents, group="job", step=5, run_id="a", rank=rank, rank_count=2)
+
+        with fsspec.open("obt://sat-01/whole/latest/model.pt") as file:
+            assert_equal(torch.load(file))
+        with fsspec.open("obt://sat-01/whole/latest/model.safetensors") as file:
+            assert_equal(safetensors.torch.load(file.read()))
+        for url in ("obt://sat-01/whole/latest", "obt://groups/job/latest"):
+            result = {name: torch.zeros_like(tensor) for name, tensor in tensors.items()}
+            dcp.load(result, checkpoint_id=url)
+            assert_equal(result)
+        files = fsspec.filesystem("obt")
+        expected_paths = [f"groups/job/5@a/{rank}/rank-{rank}/state" for rank in (0, 1)]
+        assert files.glob("groups/*/*/*/*/state") == expected_paths
+        assert files.cat("groups/job/latest/1/state") == b"\\1"
+        assert_raises(obt.ObtError, files.open, "groups/job/latest/state")
+    """
+    run_on_ground(fleet, source)
