@@ -47,10 +47,11 @@ class Scale:
     time: float  # The run is this many times shorter than the period that it stands for.
     bandwidth: float
     push_period_s: float
+    drain_period_s: float = DRAIN_PERIOD_S
 
     @property
     def run_period_s(self) -> float:
-        return self.push_period_s + DRAIN_PERIOD_S
+        return self.push_period_s + self.drain_period_s
 
 
 def format_rows(scale: Scale, contact: Contact, start: float, end: float) -> list[str]:

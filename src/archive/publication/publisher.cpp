@@ -148,6 +148,13 @@ void Publisher::supply_from_file(const TransferId& id, const Path& path) {
   if (StreamPublisher* stream = find_stream(id)) stream->set_source(id, path);
 }
 
+void Publisher::supply_from_copy(const TransferId& id, const TransferId& copy_id, const Content& content) {
+  if (StreamPublisher* stream = find_stream(id)) {
+    stream->set_source(id, ForeignPayload{context_->environment.store.open_reader(copy_id),
+                                          std::make_shared<Content>(content), /*may_be_linked=*/true});
+  }
+}
+
 void Publisher::set_recovering(bool is_recovering) {
   context_->is_recovering = is_recovering;
   for (const auto& [id, node] : nodes_) node->refresh_outcomes();

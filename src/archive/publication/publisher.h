@@ -140,6 +140,8 @@ class Publisher {
   void supply_from_payload(const TransferId& id, const TransferId& source_id);
   // Inbox only: publishes a verified copy of `path` instead of a payload.
   void supply_from_file(const TransferId& id, const Path& path);
+  // Inbox only: publishes the complete payload copy_id, which has `content` and belongs to no transfer.
+  void supply_from_copy(const TransferId& id, const TransferId& copy_id, const Content& content);
   // While it is set, the logs take only restatements. Each call makes the publisher read the loaded logs.
   void set_recovering(bool is_recovering);
   NodePublisher& get_node(NodeId orbital_node);         // Loads its log. The node must be in the cluster.

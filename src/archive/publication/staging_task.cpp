@@ -403,7 +403,8 @@ void StagingTask::begin_object(const PayloadReader* reader, bool is_behind) {
   std::ranges::move(output->take_resumption_jobs(), std::back_inserter(resumption_jobs_));
   output_ = std::move(output);
   if (resumed_parts_.count_bytes() > 0 || retained_sequence_ != 0) return;
-  if (!reader || content_.compression != Compression::kNone || !std::holds_alternative<TransferId>(source_))
+  const auto* foreign_payload = std::get_if<ForeignPayload>(&source_);
+  if (!reader || content_.compression != Compression::kNone || (foreign_payload && !foreign_payload->may_be_linked))
     return;
   const std::optional<Path> path = reader->get_file_path();
   FileSystem& file_system = environment_.file_system;

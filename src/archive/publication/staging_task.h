@@ -14,6 +14,7 @@ namespace obt {
 struct ForeignPayload {
   std::shared_ptr<PayloadReader> reader;
   std::shared_ptr<const Content> content;
+  bool may_be_linked = false;  // No other file is published from it.
 };
 
 // The transfer's own payload, that of another, or a file or directory.

@@ -18,11 +18,17 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
              services.encoder_thread_count),
       base_supplier_(agent_.context, services.file_system, agent_.router, agent_.ledger, catalog_, bases_,
                      registry_, chain_, std::bind_front(&OrbitalRole::abandon_push, this)),
+      neighbors_(agent_, services.file_system, replies_, statuses_, inbox_, inbox_space_, bases_),
+      standby_pruner_(agent_.context, services.file_system, catalog_),
       outcome_witness_(agent_.context, agent_.router, agent_.ledger, catalog_, services.receipts),
       refusals_(agent_.context, agent_.router, agent_.ledger, catalog_, statuses_),
       reporter_(agent_.context, agent_.peers, agent_.router, agent_.ledger, statuses_, refusals_,
                 services.passes, [this] { return OrbitalRole::list_summaries().front(); }) {
   inbox_.get_bases().set_copy_lister([this] { return bases_.list_held_copies(); });
+  inbox_.handle_visible_pull = [this](CustodyEntry& entry) {
+    neighbors_.handle_visible_pull(entry);
+    standby_pruner_.handle_visible_pull(*entry.manifest);
+  };
   intake_.shortage_observers.add_observer([this] { inbox_space_.recount_files(); });
   registry_.registration_observers.add_observer([this](const CustodyEntry& entry) {
     if (is_supply_stream(entry.manifest->stream)) statuses_.schedule_updates();

@@ -13,6 +13,7 @@
 #include "roles/orbital/pull/deferred_pulls.h"
 #include "roles/orbital/pull/offer_receiver.h"
 #include "roles/orbital/pull/pull_planner.h"
+#include "roles/orbital/pull/standby_pruner.h"
 #include "roles/orbital/push/claim_revoker.h"
 #include "roles/orbital/push/downlink_selector.h"
 #include "roles/orbital/push/push_intake.h"
@@ -108,8 +109,10 @@ class OrbitalRole final : public TransferEndpoint {
   OfferReceiver offers_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
                         catalog_,       statuses_,    inbox_};
   PullReserver pull_reserver_{agent_.context.loop, agent_.ledger, statuses_, schedule_, inbox_, inbox_space_};
+  NeighborCache neighbors_;
+  StandbyPruner standby_pruner_;
   PullPlanner pull_planner_{agent_.context, *agent_.link,       agent_.peers,   agent_.router, agent_.ledger,
-                            statuses_,      inbox_.get_queue(), pull_reserver_, inbox_space_};
+                            statuses_,      inbox_.get_queue(), pull_reserver_, inbox_space_, neighbors_};
   ShardLister shard_lister_{agent_.context, agent_.peers, agent_.router};
   DeferredPulls deferred_pulls_{agent_.context, agent_.ledger, catalog_,     statuses_,
                                 registry_,      inbox_,        shard_lister_};

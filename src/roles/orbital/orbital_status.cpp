@@ -128,6 +128,7 @@ void OrbitalRole::describe_pull(const CustodyEntry& entry, TransferStatus& statu
   if (entry.is_closed()) return;
   const CustodyEntry* predecessor = inbox_.get_queue().find_predecessor(entry);
   if (predecessor != nullptr) status.blocking_predecessor = predecessor->id;
+  const std::optional<Reason> neighbor_reason = neighbors_.describe_pull(entry, status);
   if (const std::optional<Reason> failure = inbox_.find_failure(entry)) {
     status.state = TransferState::kFailed;
     status.reason = *failure;
@@ -137,6 +138,9 @@ void OrbitalRole::describe_pull(const CustodyEntry& entry, TransferStatus& statu
     status.reason = {ReasonCode::kStoreUnavailable, *error};
   } else if (status.content && status.custody_bytes == status.content->payload_bytes) {
     describe_complete_payload(status, inbox_.explain_complete_pull(entry));
+  } else if (neighbor_reason) {
+    status.reason = *neighbor_reason;
+    if (neighbor_reason->code == ReasonCode::kReceiving) status.state = TransferState::kActive;
   } else if (is_blocked_by_station_storage(entry)) {
     status.reason = explain_full_stations();
   } else if (pull_planner_.is_granted(entry.id) && !agent_.peers.get_open_peers().empty()) {

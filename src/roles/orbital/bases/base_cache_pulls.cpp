@@ -176,4 +176,11 @@ std::vector<std::pair<HeldBase, Path>> BaseCache::list_held_copies() const {
   return held_copies;
 }
 
+std::optional<Path> BaseCache::find_copy_path(const Sha256Digest& sha256) const {
+  for (const auto& [id, copy] : copies_) {
+    if (copy.is_durable && copy.file.sha256 == sha256) return directory_ / to_string(id);
+  }
+  return std::nullopt;
+}
+
 }  // namespace obt

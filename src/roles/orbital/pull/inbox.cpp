@@ -342,6 +342,7 @@ void Inbox::close_pull(CustodyEntry& entry, TransferState state, std::uint64_t s
     request.state = state;
     request.sequence = sequence;
     if (!status) return;
+    request.neighbor_bytes = status->neighbor_bytes;
     if (request.deadline) request.final_time = status->final_time;
     if (state != TransferState::kRefused) return;
     request.refusal_code = to_string(status->reason.code);
@@ -379,6 +380,12 @@ bool Inbox::copy_if_held(const CustodyEntry& entry) {
   if (awaits_ticket(*entry.manifest)) return true;
   copied_ids_.insert(entry.id);
   publisher_->supply_from_file(entry.id, *path);
+  return true;
+}
+
+bool Inbox::publish_copy(const CustodyEntry& entry, const TransferId& copy_id, const Content& content) {
+  if (awaits_ticket(*entry.manifest) || !copied_ids_.insert(entry.id).second) return false;
+  publisher_->supply_from_copy(entry.id, copy_id, content);
   return true;
 }
 
@@ -461,9 +468,14 @@ std::optional<std::uint64_t> Inbox::find_ticket_number(const CustodyEntry& entry
 void Inbox::handle_outcome(const PublicationOutcome& outcome) {
   if (outcome.state == TransferState::kVisible && !is_supply_stream(outcome.manifest.stream))
     space_.add_file(outcome.path, outcome.manifest.stream, *outcome.manifest.content);
-  statuses_.publish_outcome(outcome);
   CustodyEntry* entry = ledger_.find_entry(outcome.manifest.id);
-  if (entry == nullptr || entry->is_closed()) return;
+  if (entry == nullptr || entry->is_closed()) return statuses_.publish_outcome(outcome);
+  TransferStatus status = describe_outcome(outcome);
+  if (outcome.state == TransferState::kVisible) {
+    handle_visible_pull(*entry);
+    status.neighbor_bytes = entry->neighbor_bytes;
+  }
+  statuses_.publish_final_status(std::move(status), outcome.time);
   close_pull(*entry, outcome.state, outcome.sequence);
   advance_stream(outcome.manifest.stream);
 }

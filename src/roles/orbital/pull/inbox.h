@@ -35,6 +35,9 @@ class Inbox final : private PublisherClient {
   void adopt_outcome(CustodyEntry& entry, const FinalNotice& notice);
   // Returns whether the pull is published from an equal file in the inbox, and so needs no data.
   bool copy_if_held(const CustodyEntry& entry);
+  // As Publisher::supply_from_copy(). Returns false before the pull's turn.
+  bool publish_copy(const CustodyEntry& entry, const TransferId& copy_id, const Content& content);
+  bool is_copied(const TransferId& id) const { return copied_ids_.contains(id); }  // False after a mismatch.
 
   std::optional<Reason> find_failure(const CustodyEntry& entry) const;
   Reason explain_complete_pull(const CustodyEntry& entry) const;
@@ -52,6 +55,7 @@ class Inbox final : private PublisherClient {
 
   // PullReserver sets it. It returns why a newly admitted pull gets no storage.
   std::function<std::optional<Reason>(const CustodyEntry&)> reserve_admitted_pull;
+  std::function<void(CustodyEntry&)> handle_visible_pull;  // The role sets it. The pull still has its payload.
 
  private:
   void handle_outcome(const PublicationOutcome& outcome) override;

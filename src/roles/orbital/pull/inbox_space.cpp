@@ -120,7 +120,13 @@ bool InboxSpace::reserve_file(const CustodyEntry& entry, std::uint64_t size_byte
   return true;
 }
 
+void InboxSpace::set_copied_bytes(const CustodyEntry& entry, std::uint64_t size_bytes) {
+  copied_bytes_.set_bytes(entry.id, size_bytes);
+  update_usage(entry);
+}
+
 void InboxSpace::cancel_reservation(const TransferId& id) {
+  copied_bytes_.set_bytes(id, 0);
   reservations_.set_bytes(id, 0);
   decoding_reservations_.set_bytes(id, 0);
   set_admitted_bytes(id, 0);
@@ -165,7 +171,7 @@ void InboxSpace::update_usage(const CustodyEntry& entry) {
     peak_push_bytes_[day] =
         std::max(peak_push_bytes_[day], subtract_saturating(storage_.get_used_bytes(), other_bytes));
   } else if (is_reserved(entry.id)) {
-    const std::uint64_t stored_bytes = (ledger_.get_held_ranges(entry) | entry.receiving).count_bytes();
+    const std::uint64_t stored_bytes = (ledger_.get_held_ranges(entry) | entry.receiving).count_bytes() + copied_bytes_.get_bytes(entry.id);
     storage_.set_reservation(entry.id, subtract_saturating(reservations_.get_bytes(entry.id), stored_bytes));
   }
 }

@@ -36,6 +36,7 @@ class InboxSpace {
     return decoding_reservations_.get_parts();
   }
   bool had_reservation(const CustodyEntry& entry) const;  // Before a restart.
+  void set_copied_bytes(const CustodyEntry& entry, std::uint64_t size_bytes);  // Of its file, from neighbors.
   void cancel_reservation(const TransferId& id);
   bool is_reserved(const TransferId& id) const { return reservations_.get_bytes(id) > 0; }
   // What a pull could reserve after reservations or bases of cancelled_bytes were removed.
@@ -90,6 +91,7 @@ class InboxSpace {
   ByteTotal reservations_;
   ByteTotal decoding_reservations_;  // Disk space in addition to those.
   ByteTotal admitted_decoding_bytes_;
+  ByteTotal copied_bytes_;
   std::set<std::pair<std::uint64_t, TransferId>> admitted_pulls_;  // The same, by size.
   std::set<InboxFile> files_;
   std::map<std::string, HeldBase> restored_checkpoints_;  // By path.

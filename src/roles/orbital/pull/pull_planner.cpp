@@ -29,7 +29,7 @@ double compute_lagging_mbps(const NodeContext& context) {
 
 PullPlanner::PullPlanner(NodeContext& context, LinkLayer& link, PeerTable& peers, MessageRouter& router,
                          Ledger& ledger, StatusPublisher& statuses, PullQueue& queue, PullReserver& reserver,
-                         const InboxSpace& space)
+                         const InboxSpace& space, NeighborCache& neighbors)
     : context_(context),
       link_(link),
       peers_(peers),
@@ -38,7 +38,9 @@ PullPlanner::PullPlanner(NodeContext& context, LinkLayer& link, PeerTable& peers
       statuses_(statuses),
       queue_(queue),
       reserver_(reserver),
-      space_(space) {
+      space_(space),
+      neighbors_(neighbors) {
+  neighbors_.update_demands = [this] { schedule_update(/*is_urgent=*/true); };
   queue_.rank_observers.add_observer([this] { schedule_update(/*is_urgent=*/true); });
   queue_.pull_observers.add_observer(
       [this](const CustodyEntry& entry) { schedule_update(/*is_urgent=*/entry.find_content() == nullptr); });
@@ -71,6 +73,10 @@ bool PullPlanner::needs_uplink(const CustodyEntry& entry) const {
       handover_bytes += compute_capacity_bytes(link_.get_status(station).receive_rate, kUplinkHandoverTime);
   }
   return missing.count_bytes() > handover_bytes || !(missing - unite_grants(entry.id, kNoNode)).empty();
+}
+
+bool PullPlanner::needs_reply(const CustodyEntry& entry) const {
+  return queue_.get_needs(entry.id).needs_reply || neighbors_.needs_ticket(entry.id);
 }
 
 bool PullPlanner::lacks_gateway(NodeId station) const {
@@ -114,6 +120,7 @@ void PullPlanner::update_demands() {
   }
   reassign_lagging_grants();
   const std::vector<CustodyEntry*> pulls = select_pulls(stations);
+  neighbors_.set_next_pulls(pulls);
   next_pull_ids_.clear();
   for (const CustodyEntry* entry : pulls) next_pull_ids_.push_back(entry->id);
   next_update_time_ = context_.get_time() + kMinimumUpdateInterval;
@@ -147,7 +154,7 @@ void PullPlanner::reassign_lagging_grants() {
 
 // The next pulls that need data or a reply, in send order.
 std::vector<CustodyEntry*> PullPlanner::select_pulls(const std::set<NodeId>& stations) {
-  std::uint64_t lookahead_bytes = kMinimumWindowBytes;
+  std::uint64_t lookahead_bytes = kMinimumWindowBytes + neighbors_.get_lookahead_bytes();
   for (const NodeId station : stations) lookahead_bytes += compute_window_bytes(station);
   std::vector<CustodyEntry*> pulls =
       queue_.add_unanswered(reserver_.select_pulls(lookahead_bytes), kMaximumPullsPerList);
@@ -165,7 +172,7 @@ std::uint64_t PullPlanner::compute_window_bytes(NodeId station) const {
 
 IntervalSet PullPlanner::get_missing_ranges(const CustodyEntry& entry) const {
   const Range payload = entry.descriptor ? entry.get_payload_range() : Range{0, kMaximumPayloadBytes};
-  return payload - ledger_.get_held_ranges(entry) - entry.receiving;
+  return payload - ledger_.get_held_ranges(entry) - entry.receiving - neighbors_.get_deferred_ranges(entry);
 }
 
 IntervalSet PullPlanner::get_grantable_ranges(const CustodyEntry& entry, NodeId station) const {
@@ -198,13 +205,14 @@ Demand PullPlanner::compute_demand(NodeId station, const std::vector<CustodyEntr
   std::uint64_t window_bytes = has_uplink ? compute_window_bytes(station) : 0;
   std::vector<DemandItem> reply_items;
   for (CustodyEntry* entry : pulls) {
-    DemandItem item{.id = entry->id, .is_reply_demanded = queue_.get_needs(entry->id).needs_reply};
+    DemandItem item{.id = entry->id, .is_reply_demanded = needs_reply(*entry)};
     const bool has_size = entry->manifest->content.has_value();
     // Only the first pull is granted before its size is known: its reservation can displace no other.
     const bool may_grant = has_size ? space_.is_reserved(entry->id)
                                     : entry == pulls.front() && !queue_.get_needs(entry->id).has_reply &&
                                           held_digests && !reserver_.is_short_of_storage() &&
-                                          entry->manifest->prefetch_bytes == 0;
+                                          entry->manifest->prefetch_bytes == 0 &&
+                                          (entry->manifest->deadline || !neighbors_.expects_shared_content());
     if (may_grant && (window_bytes > 0 || previous_grants.contains(entry->id))) {
       const IntervalSet grantable = get_grantable_ranges(*entry, station);
       item.ranges = previous_grants[entry->id] & grantable;
@@ -301,7 +309,7 @@ void PullPlanner::send_prefetch_list(std::vector<CustodyEntry*> pulls) {
   next_prefetch_time_ = context_.get_time() + kRefreshInterval;
   PrefetchList list{.orbital_node = context_.self};
   for (const CustodyEntry* entry : std::span(pulls).first(std::min(pulls.size(), kMaximumPullsPerList))) {
-    list.items.push_back({entry->id, queue_.get_needs(entry->id).needs_reply, get_missing_ranges(*entry)});
+    list.items.push_back({entry->id, needs_reply(*entry), get_missing_ranges(*entry)});
   }
   for (const NodeId station : peers_.get_open_peers()) {
     if (std::exchange(grants_[station].sent_prefetch_items, list.items) != list.items)

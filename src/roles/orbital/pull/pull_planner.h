@@ -2,6 +2,7 @@
 #pragma once
 
 #include "custody/messaging/message_router.h"
+#include "roles/orbital/neighbors/neighbor_cache.h"
 #include "roles/orbital/pull/pull_reserver.h"
 
 namespace obt {
@@ -9,7 +10,7 @@ namespace obt {
 class PullPlanner {
  public:
   PullPlanner(NodeContext& context, LinkLayer& link, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-              StatusPublisher& statuses, PullQueue& queue, PullReserver& reserver, const InboxSpace& space);
+              StatusPublisher& statuses, PullQueue& queue, PullReserver& reserver, const InboxSpace& space, NeighborCache& neighbors);
 
   bool is_granted(const TransferId& id) const { return !unite_grants(id, kNoNode).empty(); }
   // The next pulls in send order that have ranges which no station has been asked for.
@@ -29,6 +30,7 @@ class PullPlanner {
 
   void handle_contact_state(NodeId station, ContactState state);
   bool needs_uplink(const CustodyEntry& entry) const;
+  bool needs_reply(const CustodyEntry& entry) const;
   bool lacks_gateway(NodeId station) const;
   bool is_stalled(NodeId station) const;
   void schedule_update(bool is_urgent);
@@ -53,6 +55,7 @@ class PullPlanner {
   PullQueue& queue_;
   PullReserver& reserver_;
   const InboxSpace& space_;
+  NeighborCache& neighbors_;
   std::map<NodeId, StationGrant> grants_;
   std::vector<TransferId> next_pull_ids_;  // As of the last update.
   MonotonicTime next_update_time_;         // Bounds the CPU time.
