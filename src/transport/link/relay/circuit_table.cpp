@@ -211,7 +211,12 @@ void CircuitTable::share_links(const PassDemand& own_demand) {
   using Rank = std::tuple<bool, bool, decltype(get_claim_rank({})), NodeId, std::uint8_t, std::uint64_t>;
   std::vector<std::tuple<Rank, Direction, Circuit*>> flows;
   has_claims_ = has_ending_claims_ = false;
-  for (Circuit* circuit : list_circuits()) {
+  // A source's claim changes with each file, and arrives later over a longer route. So all its circuits rank
+  // by the claim of the shortest, or the outdated ones would take the link from it.
+  std::map<std::pair<NodeId, Direction>, PassClaim> source_claims;
+  std::vector<Circuit*> circuits = list_circuits();
+  std::ranges::stable_sort(circuits, {}, [](const Circuit* circuit) { return circuit->request.hop_count; });
+  for (Circuit* circuit : circuits) {
     const CircuitRequest& request = circuit->request;
     const bool is_own_pass = circuit->upstream == self_ && circuit->ends_here();
     for (const Direction direction : {Direction::kPush, Direction::kPull}) {
@@ -222,8 +227,10 @@ void CircuitTable::share_links(const PassDemand& own_demand) {
         (direction == Direction::kPush ? circuit->downlink : circuit->uplink) = {};
         continue;
       }
+      const PassClaim source_claim =
+          claim ? source_claims.try_emplace({request.circuit.source, direction}, *claim).first->second : PassClaim();
       flows.emplace_back(Rank{!claim, !(is_own_pass && claim && claim->is_admitted),
-                              get_claim_rank(claim.value_or(PassClaim())), request.circuit.source,
+                              get_claim_rank(source_claim), request.circuit.source,
                               request.hop_count, request.number},
                          direction, circuit);
     }
