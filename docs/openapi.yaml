@@ -331,6 +331,25 @@ paths:
         - $ref: "#/components/parameters/stream_filter"
         - *group
       responses: {"200": {description: The removed rule.}, default: *error}
+  /v1/standbys:
+    get:
+      summary: The standing requests that keep standbys at a stream's newest checkpoint.
+      responses: {"200": {description: "`standbys`, each with the parameters of its request."}, default: *error}
+    post:
+      summary: Create or replace the standing request for a stream of a node's inbox.
+      parameters:
+        - &standby_node {name: node, in: query, required: true, description: The standby., schema: {type: string}}
+        - &standby_stream {name: stream, in: query, required: true, description: The stream of its inbox., schema: {type: string}}
+        - {name: source_node, in: query, required: true, schema: {type: string}}
+        - {name: source_stream, in: query, required: true, schema: {type: string}}
+        - {name: keep, in: query, description: How many checkpoints the inbox keeps., schema: {type: integer, default: 2}}
+        - {name: priority, in: query, schema: {type: integer, default: 0}}
+      responses: {"200": {description: The request.}, default: *error}
+  /v1/standbys/remove:
+    post:
+      summary: Remove a standing request. Its pulls and files remain.
+      parameters: [*standby_node, *standby_stream]
+      responses: {"200": {description: The removed request.}, default: *error}
   /v1/archive/accept:
     post:
       summary: Continue an archive that has lost records, in a new epoch for the whole fleet.
@@ -580,6 +599,7 @@ components:
         notice: {type: string, description: "Only in the response to a push, if the file's own compression hides its tensors."}
         base_object: {type: string, description: "Of a delta whose base is from another stream: that restored file's path, or that shard's name."}
         custody_bytes: {type: integer, format: int64, description: Payload bytes in custody across the space link.}
+        neighbor_bytes: {type: object, additionalProperties: {type: integer, format: int64}, description: "Of a pull: the bytes that each other satellite has supplied, of the payload or of the plain file. The rest crossed an uplink."}
         eta: {type: string, format: date-time, nullable: true}
         priority: {type: integer}
         deadline: {type: string, format: date-time, nullable: true}

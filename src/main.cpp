@@ -20,6 +20,7 @@ void register_commands(Command root) {
   register_init_command(root);
   register_node_commands(root);
   register_retention_commands(root);
+  register_standby_commands(root);
   register_token_commands(root);
 
   const Command plan = root.add_subcommand("plan", "Compute, import, check, load and forecast contact plans");

@@ -40,6 +40,7 @@ class Transfer(TypedDict):
     is_deleted: NotRequired[bool]
     prefetch_bytes: NotRequired[int]
     group: NotRequired[dict[str, Any]]
+    neighbor_bytes: NotRequired[dict[str, int]]
     cursor: NotRequired[int]
     destination: NotRequired[str]
 

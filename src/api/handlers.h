@@ -116,6 +116,11 @@ HttpResponse delete_group_step(const ApiCall& call);
 Json describe_recent_steps(const ApiCall& call);
 Json describe_member_step(const ApiCall& call, const TransferStatus& push);  // Null if there is none.
 
+// standby_handlers.cpp
+HttpResponse list_standbys(const ApiCall& call);
+HttpResponse set_standby(const ApiCall& call);
+HttpResponse remove_standby(const ApiCall& call);
+
 // retention_handlers.cpp
 HttpResponse list_retention_policies(const ApiCall& call);
 HttpResponse set_retention_policy(const ApiCall& call);

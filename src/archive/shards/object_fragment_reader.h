@@ -11,7 +11,12 @@ namespace obt {
 // The store has no hash chain for the object, so this computes the chain while the object is read.
 class ObjectFragmentReader {
  public:
-  ObjectFragmentReader(ObjectStore& store, Content content) : store_(store), content_(std::move(content)) {}
+  using RangeSource = std::function<void(Range, const ByteSink&)>;
+
+  ObjectFragmentReader(ObjectStore& store, const Content& content);
+  // For a file in no store. One thread at a time calls read_range, mostly for consecutive ranges.
+  ObjectFragmentReader(RangeSource read_range, std::string location, Content content)
+      : read_range_(std::move(read_range)), location_(std::move(location)), content_(std::move(content)) {}
 
   // Blocks, and is thread-safe. Throws kNotFound or kMalformedData if the file was deleted or changed.
   Fragment read_fragment(const PayloadDescriptor& descriptor, Range range);
@@ -26,7 +31,8 @@ class ObjectFragmentReader {
   const Block& get_block(std::uint64_t index);
   Block read_block(std::uint64_t index);
 
-  ObjectStore& store_;
+  const RangeSource read_range_;
+  const std::string location_;
   const Content content_;
   std::mutex mutex_;
   std::vector<ChainState> block_end_states_;

@@ -17,6 +17,18 @@ struct ForecastArguments {
   std::string push_per_day = "320GB";
   std::string pull_per_day = "200GB";
   double loss_percent = kTypicalLossFraction * 100;
+  double shared_percent = 0;
+};
+
+// Whether satellites can serve the pulls to one another.
+struct PullSharing {
+  bool has_crosslinks = false;
+  double shared_percent = 0;
+
+  std::string_view get_case_name() const {
+    if (!has_crosslinks) return "no_crosslinks";
+    return shared_percent == 0 ? "distinct" : shared_percent < 100 ? "partly_shared" : "shared";
+  }
 };
 
 std::vector<NodeDemand> collect_demands(const ForecastArguments& arguments, const SelectedPlan& plan,
@@ -63,6 +75,18 @@ std::string format_shortfall(const Forecast& forecast, DirectionForecast NodeFor
       format_bytes(overloaded.get_shortfall_bytes() / overloaded_count));
 }
 
+std::string format_pull_sharing(const Forecast& forecast, const PullSharing& sharing) {
+  if (!sharing.has_crosslinks) return "The plan has no crosslinks, so a shard crosses an uplink once for each node.";
+  if (sharing.shared_percent == 100)
+    return "The shards count as shared: each crosses an uplink once for all nodes that crosslinks connect.";
+  double shared_bytes = 0;
+  for (const NodeForecast& node : forecast.nodes) shared_bytes += node.shared_pull_capacity_bytes / forecast.nodes.size();
+  return fmt::format(
+      "{:g}% of the shards count as distinct, and gain nothing from crosslinks. If connected nodes pull the same "
+      "shards (--shared-percent 100), the plan carries {} a day for each on average.",
+      100 - sharing.shared_percent, format_bytes(shared_bytes));
+}
+
 Json describe_direction(const DirectionForecast& direction) {
   return {{"demand_bytes_per_day", std::llround(direction.demand_bytes)},
           {"capacity_bytes_per_day", std::llround(direction.capacity_bytes)},
@@ -70,21 +94,22 @@ Json describe_direction(const DirectionForecast& direction) {
           {"fits", direction.get_shortfall_bytes() == 0}};
 }
 
-Json describe_forecast(const Forecast& forecast, const ClusterConfig& cluster) {
+Json describe_forecast(const Forecast& forecast, const ClusterConfig& cluster, const PullSharing& sharing) {
   Json nodes = Json::array();
   for (const NodeForecast& node : forecast.nodes) {
     nodes.push_back({{"node", cluster.get_node(node.node).name},
                      {"passes_per_day", node.passes_per_day},
                      {"push", describe_direction(node.push)},
                      {"pull", describe_direction(node.pull)},
+{"shared_pull_capacity_bytes_per_day", std::llround(node.shared_pull_capacity_bytes)},
                      {"days_until_full", node.days_until_full},
                      {"days_until_full_keeping_pulls", node.days_until_full_keeping_pulls},
                      {"days_until_full_without_releases", node.days_until_full_without_releases}});
   }
-  return {{"period_s", to_seconds(forecast.period)}, {"nodes", nodes}};
+  return {{"period_s", to_seconds(forecast.period)}, {"pull_sharing", sharing.get_case_name()}, {"nodes", nodes}};
 }
 
-void print_forecast(const Forecast& forecast, const ClusterConfig& cluster) {
+void print_forecast(const Forecast& forecast, const ClusterConfig& cluster, const PullSharing& sharing) {
   std::vector<TableRow> table = {{"NODE", "PASSES", "PUSH", "DOWNLINK", "PULL", "UPLINK", "FULL IN",
                                   "KEEPING PULLS", "WITHOUT RELEASES"}};
   for (const NodeForecast& node : forecast.nodes) {
@@ -101,19 +126,20 @@ void print_forecast(const Forecast& forecast, const ClusterConfig& cluster) {
   }
   fmt::print(
       "Compressed demand and capacity per day, averaged over {}, and the time until storage_bytes is "
-      "full:\n{}\n{}\n{}\n",
+      "full:\n{}\n{}\n{}\n{}\n",
       format_duration(forecast.period), format_table(table),
       format_shortfall(forecast, &NodeForecast::push, "Pushes"),
-      format_shortfall(forecast, &NodeForecast::pull, "Pulled shards"));
+      format_shortfall(forecast, &NodeForecast::pull, "Pulled shards"), format_pull_sharing(forecast, sharing));
 }
 
 ExitStatus run_forecast(const ForecastArguments& arguments, const GlobalOptions& global) {
   const SelectedPlan plan = select_plan(arguments.plan_path, arguments.tables.crosslinks_path, global);
   const std::vector<PlanRow> rows = select_served_rows(plan, arguments.tables.read_stations());
   const Forecast forecast =
-      forecast_plan(plan, rows, collect_demands(arguments, plan, global), arguments.loss_percent / 100);
-  global.use_json ? print_json(describe_forecast(forecast, plan.cluster))
-                  : print_forecast(forecast, plan.cluster);
+      forecast_plan(plan, rows, collect_demands(arguments, plan, global), arguments.loss_percent / 100, arguments.shared_percent / 100);
+  const PullSharing sharing{!plan.relay_plan.crosslinks.empty(), arguments.shared_percent};
+  global.use_json ? print_json(describe_forecast(forecast, plan.cluster, sharing))
+                  : print_forecast(forecast, plan.cluster, sharing);
   return ExitStatus::kSuccess;
 }
 
@@ -129,6 +155,9 @@ void register_plan_forecast_command(Command plan) {
       .show_default();
   command.add_option("--pull-per-day", &arguments->pull_per_day, "What each node pulls")
       .set_value_name("SIZE")
+      .show_default();
+  command.add_option("--shared-percent", &arguments->shared_percent, "The part of those pulls that all nodes have in common")
+      .set_range(0, 100)
       .show_default();
   arguments->tables.add_options(command);
   command.add_option("--loss-percent", &arguments->loss_percent, "Packet loss on space links")

@@ -135,7 +135,7 @@ std::vector<NodeDemand> select_demands(const Path& demand_path, const SelectedPl
 }
 
 Forecast forecast_plan(const SelectedPlan& plan, std::span<const PlanRow> rows,
-                       std::span<const NodeDemand> demands, double loss_fraction) {
+                       std::span<const NodeDemand> demands, double loss_fraction, double shared_fraction) {
   const ClusterConfig& cluster = plan.cluster;
   std::unordered_map<std::string, NodeId> ids;
   for (const NodeConfig& node : cluster.nodes) ids[to_lower_case(node.name)] = node.id;
@@ -148,7 +148,7 @@ Forecast forecast_plan(const SelectedPlan& plan, std::span<const PlanRow> rows,
   for (const NodeDemand& demand : demands)
     payloads[ids.at(to_lower_case(demand.node))] = {demand.compute_daily_push_payload(),
                                                     demand.compute_daily_pull_payload()};
-  return compute_forecast(cluster, {0, std::move(contacts), plan.relay_plan}, payloads, loss_fraction);
+  return compute_forecast(cluster, {0, std::move(contacts), plan.relay_plan}, payloads, loss_fraction, shared_fraction);
 }
 
 }  // namespace obt

@@ -43,6 +43,6 @@ inline constexpr const char* kSelectedPlanHelp =
 std::vector<NodeDemand> select_demands(const Path& demand_path, const SelectedPlan& plan,
                                        const GlobalOptions& global, const NodeDemand& defaults);
 Forecast forecast_plan(const SelectedPlan& plan, std::span<const PlanRow> rows,
-                       std::span<const NodeDemand> demands, double loss_fraction);
+                       std::span<const NodeDemand> demands, double loss_fraction, double shared_fraction = 0);
 
 }  // namespace obt

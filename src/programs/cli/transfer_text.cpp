@@ -105,6 +105,12 @@ std::string format_transfer_details(const Json& transfer, const std::string& nod
   rows.push_back({"size", format_size(transfer["size_bytes"])});
   if (transfer.value("compression_ratio", 1.0) > 1)
     rows.push_back({"compressed", describe_compression(transfer)});
+  if (transfer.contains("neighbor_bytes")) {
+    std::vector<std::string> suppliers;
+    for (const auto& [name, byte_count] : transfer["neighbor_bytes"].items())
+      suppliers.push_back(name + " " + format_size(byte_count));
+    rows.push_back({"from neighbors", fmt::format("{}", fmt::join(suppliers, ", "))});
+  }
   if (has_value(transfer, "sha256")) rows.push_back({"sha256", transfer["sha256"]});
   if (transfer["priority"] != 0) rows.push_back({"priority", transfer["priority"].dump()});
   if (has_value(transfer, "deadline")) {

@@ -54,6 +54,8 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
                return chains_.is_history_known(node, boot_id) ? std::nullopt
                                                               : std::optional(chains_.explain_wait(node));
              }),
+      standbys_(agent_.context, agent_.peers, catalog_, archive.get_object_store(), *this,
+                std::bind_front(&GatewayRole::is_catalog_current, this)),
       recompressor_(agent_.context, agent_.peers, *archive.get_object_store(),
                     services.encoder_thread_count > 0 ? count_bzip3_threads() : 0,
                     std::bind_front(&GatewayRole::is_catalog_current, this)),

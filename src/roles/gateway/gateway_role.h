@@ -26,6 +26,7 @@
 #include "roles/gateway/push/space_reserver.h"
 #include "roles/gateway/push/spill_cleaner.h"
 #include "roles/gateway/push/spill_gate.h"
+#include "roles/gateway/standby/standby_keeper.h"
 #include "roles/node/node_role.h"
 #include "roles/station/push/copy_rebuilder.h"
 
@@ -207,6 +208,7 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
   PullSource pulls_;
   LogMonitor logs_{agent_.context, agent_.peers, agent_.router, archive_monitor_, shards_.get_object_store(),
                    publication_,   pulls_};
+  StandbyKeeper standbys_;
   ShardRecompressor recompressor_;
   ProvisionalPulls provisional_pulls_{
       agent_.context, agent_.ledger, sources_,

@@ -10,6 +10,7 @@
 #include "custody/messaging/relay_statistics.h"
 #include "custody/messaging/trace.h"
 #include "format/plan/plan_file.h"
+#include "roles/orbital/neighbors/fragment_filter.h"
 #include "roles/orbital/push/push_writer.h"
 #include "transport/link/link_layer.h"
 
@@ -36,6 +37,7 @@ struct EngineEnvironment {
   PlanFileErrors plan_file_errors;
   std::uint64_t directory_fingerprint = 0;  // It changes when the data directory is copied.
   OldDiskHandler handle_old_disk;           // Optional.
+  FragmentFilter filter_served_fragment;  // Only in simulation.
 };
 
 inline constexpr std::size_t kMaximumProblemExampleCount = 50;

@@ -8,6 +8,7 @@
 #include "archive/status/storage_monitor.h"
 #include "custody/ledger/custody_agent.h"
 #include "roles/common/plan_keeper.h"
+#include "roles/orbital/neighbors/fragment_filter.h"
 
 namespace obt {
 
@@ -24,6 +25,7 @@ struct RoleServices {
   const DiskMonitor& disk_monitor;
   ArchiveMonitor* archive_monitor = nullptr;  // Gateways only.
   int encoder_thread_count = 0;
+  FragmentFilter filter_served_fragment;
 
   PublisherEnvironment get_publisher_environment() const {
     const NodeContext& context = agent.context;

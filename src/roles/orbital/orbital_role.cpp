@@ -18,7 +18,7 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
              services.encoder_thread_count),
       base_supplier_(agent_.context, services.file_system, agent_.router, agent_.ledger, catalog_, bases_,
                      registry_, chain_, std::bind_front(&OrbitalRole::abandon_push, this)),
-      neighbors_(agent_, services.file_system, replies_, statuses_, inbox_, inbox_space_, bases_),
+      neighbors_(agent_, services.file_system, replies_, statuses_, inbox_, inbox_space_, bases_, services.filter_served_fragment),
       standby_pruner_(agent_.context, services.file_system, catalog_),
       outcome_witness_(agent_.context, agent_.router, agent_.ledger, catalog_, services.receipts),
       refusals_(agent_.context, agent_.router, agent_.ledger, catalog_, statuses_),
@@ -36,6 +36,7 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
     downlink_.add_new_push(entry);
     pass_claimant_.schedule_update();
     notices_.add_push(entry);
+    neighbors_.add_push(entry);
     stale_pushes_.add_push(entry);
   });
   statuses_.attribution_observers.add_observer([this](TransferStatus& status) {

@@ -1,5 +1,7 @@
 #include "transport/routing/forecast.h"
 
+#include <cmath>
+
 #include "format/plan/relayed_contacts.h"
 #include "transport/routing/capacity_model.h"
 
@@ -58,11 +60,11 @@ std::vector<std::vector<PassAccess>> list_relayed_accesses(const ContactPlan& pl
 }
 
 // Returns the file bytes that each orbital node can move in `period`. The nodes that reach a pass share it in
-// proportion to their demands, as far as their routes allow.
+// proportion to their demands, as far as their routes allow. A shared file crosses the pass once for all of them.
 std::map<NodeId, double> compute_capacities(const ClusterConfig& cluster, std::span<const Pass> passes,
                                             std::span<const std::vector<PassAccess>> accesses,
                                             const std::map<NodeId, DailyDemand>& demands, Direction direction,
-                                            Duration period, double loss_fraction) {
+                                            Duration period, double loss_fraction, double shared_fraction) {
   const bool is_push = direction == Direction::kPush;
   const auto compute_volume = [&](const Pass& pass) {
     return compute_pass_bytes(pass, is_push ? &Contact::downlink : &Contact::uplink);
@@ -82,16 +84,22 @@ std::map<NodeId, double> compute_capacities(const ClusterConfig& cluster, std::s
                                     std::max(1.0, station_volumes[pass.station] / backhaul_volume);
     const double volume = compute_volume(pass);
     double total_demand = get_demand(pass.node);
+    double largest_demand = total_demand;
     for (const PassAccess& access : accesses[index]) {
-      if (access.volumes[is_push ? 0 : 1] > 0) total_demand += get_demand(access.node);
+      if (access.volumes[is_push ? 0 : 1] == 0) continue;
+      total_demand += get_demand(access.node);
+      largest_demand = std::max(largest_demand, get_demand(access.node));
     }
-    capacities[pass.node] += volume * goodput_fraction;
+    total_demand = std::lerp(total_demand, largest_demand, shared_fraction);
+    const double foreign_shared_demand = shared_fraction * (largest_demand - get_demand(pass.node));
+    capacities[pass.node] +=
+        volume * goodput_fraction * (foreign_shared_demand > 0 ? 1 - foreign_shared_demand / total_demand : 1);
     for (const PassAccess& access :
          total_demand > 0 ? std::span(accesses[index]) : std::span<const PassAccess>()) {
       const double share =
           std::min(access.volumes[is_push ? 0 : 1], volume * get_demand(access.node) / total_demand);
       capacities[access.node] += share * goodput_fraction;
-      capacities[pass.node] -= share * goodput_fraction;
+      capacities[pass.node] -= (1 - shared_fraction) * share * goodput_fraction;
     }
   }
   return capacities;
@@ -100,15 +108,17 @@ std::map<NodeId, double> compute_capacities(const ClusterConfig& cluster, std::s
 }  // namespace
 
 Forecast compute_forecast(const ClusterConfig& cluster, const ContactPlan& plan,
-                          const std::map<NodeId, DailyDemand>& demands, double loss_fraction) {
+                          const std::map<NodeId, DailyDemand>& demands, double loss_fraction, double shared_fraction) {
   Forecast forecast{compute_period(plan)};
   const double day_count = to_seconds(forecast.period) / to_seconds(24h);
   const std::vector<Pass> passes = group_passes(plan);
   const auto accesses = list_relayed_accesses(plan, passes, demands);
-  auto push_capacities = compute_capacities(cluster, passes, accesses, demands, Direction::kPush,
-                                            forecast.period, loss_fraction);
-  auto pull_capacities = compute_capacities(cluster, passes, accesses, demands, Direction::kPull,
-                                            forecast.period, loss_fraction);
+  const auto compute_case = [&](Direction direction, double fraction) {
+    return compute_capacities(cluster, passes, accesses, demands, direction, forecast.period, loss_fraction, fraction);
+  };
+  auto push_capacities = compute_case(Direction::kPush, 0);
+  auto pull_capacities = compute_case(Direction::kPull, shared_fraction);
+  auto shared_capacities = compute_case(Direction::kPull, 1);
   std::map<NodeId, std::size_t> pass_counts;
   for (const Pass& pass : passes) ++pass_counts[pass.node];
   for (const auto& [id, demand] : demands) {
@@ -119,7 +129,7 @@ Forecast compute_forecast(const ClusterConfig& cluster, const ContactPlan& plan,
     const DirectionForecast push{demand.push_bytes, push_capacities[id] / day_count};
     const DirectionForecast pull{demand.pull_bytes, pull_capacities[id] / day_count};
     const double pulled_bytes = std::min(pull.demand_bytes, pull.capacity_bytes);
-    forecast.nodes.push_back({id, pass_counts[id] / day_count, push, pull,
+    forecast.nodes.push_back({id, pass_counts[id] / day_count, push, pull, shared_capacities[id] / day_count,
                               compute_days(push.get_shortfall_bytes()),
                               compute_days(push.get_shortfall_bytes() + pulled_bytes),
                               compute_days(push.demand_bytes + pulled_bytes)});

@@ -22,6 +22,7 @@ struct NodeForecast {
   double passes_per_day = 0;
   DirectionForecast push;
   DirectionForecast pull;
+  double shared_pull_capacity_bytes = 0;  // If all nodes pulled the same files.
   // Days until empty storage is full; nullopt if it never is, or if the node has no storage_bytes.
   std::optional<double> days_until_full;                   // From pushes that do not fit the downlink.
   std::optional<double> days_until_full_keeping_pulls;     // Also, no pulled file is deleted.
@@ -34,7 +35,8 @@ struct Forecast {
 };
 
 // `demands` selects the orbital nodes. A station's backhaul is shared in proportion to contact volume.
+// shared_fraction of each node's pulls are files that the nodes which crosslinks connect it to pull too.
 Forecast compute_forecast(const ClusterConfig& cluster, const ContactPlan& plan,
-                          const std::map<NodeId, DailyDemand>& demands, double loss_fraction);
+                          const std::map<NodeId, DailyDemand>& demands, double loss_fraction, double shared_fraction = 0);
 
 }  // namespace obt

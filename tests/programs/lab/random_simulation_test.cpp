@@ -17,6 +17,9 @@ INSTANTIATE_TEST_SUITE_P(Checkpoints, RandomSimulationTest,
 INSTANTIATE_TEST_SUITE_P(Crosslinks, RandomSimulationTest,
                          testing::Range(kFirstCrosslinkSeed, kFirstCrosslinkSeed + 50, kSeedsPerTest),
                          testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Neighbors, RandomSimulationTest,
+                         testing::Range(kFirstNeighborSeed, kFirstNeighborSeed + 30, kSeedsPerTest),
+                         testing::PrintToStringParamName());
 
 TEST_P(RandomSimulationTest, KeepsPromisesFromSeed) {
   for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {

@@ -59,5 +59,21 @@ TEST(ForecastTest, CrosslinkedNodesSharePassesByDemandAsFarAsTheirRoutesAllow) {
   }
 }
 
+TEST(ForecastTest, SharedPullsCrossAPassOnceForTheNodesThatReachIt) {
+  const ClusterConfig cluster{.nodes = {{.id = 1}, {.id = 2}, {.id = 3}, {.id = 4, .role = Role::kStation}}};
+  const WallTime start;
+  const ContactPlan plan(0, {{1, 4, start, start + 1000s, BitRate::from_mbps(800), BitRate::from_mbps(24)}},
+                         {{{1, 2, start, start + 24h, BitRate::from_mbps(1000)}}});
+  for (const auto& [shared_fraction, pull_bytes] : {std::pair(0.0, 1.5e9), {0.5, 2e9}, {1.0, 3e9}}) {
+    const Forecast forecast =
+        compute_forecast(cluster, plan, {{1, {0, 5e9}}, {2, {0, 5e9}}, {3, {0, 5e9}}}, 0, shared_fraction);
+    for (const int index : {0, 1}) {
+      EXPECT_NEAR(forecast.nodes[index].pull.capacity_bytes, 0.955 * pull_bytes, 1e6) << shared_fraction;
+      EXPECT_NEAR(forecast.nodes[index].shared_pull_capacity_bytes, 0.955 * 3e9, 1e6);
+    }
+    EXPECT_EQ(forecast.nodes[2].shared_pull_capacity_bytes, 0);
+  }
+}
+
 }  // namespace
 }  // namespace obt

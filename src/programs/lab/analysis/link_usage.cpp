@@ -50,6 +50,8 @@ class SpaceLinkMeter {
     const std::optional<std::size_t> pass_index =
         run_.find_pass_index(observed.node, event.peer, observed.time);
     const std::optional<std::size_t> row_index = run_.find_row_index(event.id);
+    if (row_index && event.type == kStored && run_.is_orbital(observed.node) && run_.is_orbital(event.peer))
+      return add_crossed_ranges(observed, *row_index);  // A neighbor's ranges have crossed for another row.
     if (!pass_index || !row_index) return;
     PassMetrics& pass = usage_.passes[*pass_index];
     const bool is_receiver = run_.is_orbital(observed.node) == (event.direction == Direction::kPull);
@@ -74,7 +76,7 @@ class SpaceLinkMeter {
 
   void count_crossing(const ObservedTraceEvent& observed, std::size_t row_index, PassMetrics& pass) {
     const TraceEvent& event = observed.event;
-    IntervalSet& crossed = crossed_ranges_[row_index];
+    const IntervalSet& crossed = crossed_ranges_[row_index];
     LinkUsage& usage = pass.get_usage(event.direction);
     const std::uint64_t new_bytes = (event.ranges - crossed).count_bytes();
     if (event.type == TraceEventType::kStored)
@@ -88,8 +90,12 @@ class SpaceLinkMeter {
       excluded_crossings_.push_back(
           {&pass, run_.scenario.transfers[row_index].node, event.direction, observed.time, new_bytes});
     }
-    crossed |= event.ranges;
-    if (crossed.contains_range({0, run_.rows[row_index].payload_bytes}))
+    add_crossed_ranges(observed, row_index);
+  }
+
+  void add_crossed_ranges(const ObservedTraceEvent& observed, std::size_t row_index) {
+    IntervalSet& crossed = crossed_ranges_[row_index] |= observed.event.ranges;
+    if (crossed.contains_range({0, run_.rows[row_index].payload_bytes}) && !usage_.crossing_times[row_index])
       usage_.crossing_times[row_index] = observed.time;
   }
 

@@ -21,7 +21,7 @@ struct ProblemRule {
 const std::map<std::string_view, ProblemRule> kProblemRules{
     {"archive_mismatch", {}},
     {"base_missing", {.causes = {kFileLoss, kDiskLoss}, .is_persistent = true}},
-    {"data_corrupted", {.causes = {kCorruption, kDiskError, kFileLoss}, .is_persistent = true}},
+    {"data_corrupted", {.causes = {kCorruption, kDiskError, kFileLoss, kWrongData}, .is_persistent = true}},
     {"disk_error", {.causes = {kDiskError, kCorruption}, .is_local = true, .is_persistent = true}},
     {"disk_replaced", {.causes = {kDiskLoss}, .is_local = true, .is_persistent = true}},
     {"disk_rolled_back", {.causes = {kDiskLoss}, .is_local = true, .is_persistent = true}},

@@ -141,6 +141,7 @@ void visit_fields(ScenarioTransfer& value, auto&& visit) {
   visit("priority", value.priority);
   visit("content", value.content);
   visit("ordered_by", NodeField{value.ordered_by, true});
+  visit("object", value.object);
 }
 
 void visit_fields(ScenarioEvent& value, auto&& visit) {

@@ -48,6 +48,8 @@ class CaseGenerator {
     const bool needs_checkpoints = (scenario_.seed >= kFirstCheckpointSeed && !has_crosslinks) ||
                                    std::ranges::count(fault_kinds, "base_loss") > 0;
     if (needs_checkpoints || random_.draw_bool(kCheckpointProbability)) add_checkpoint_series();
+    const bool shares_pulls = scenario_.seed >= kFirstNeighborSeed;
+    if (shares_pulls) add_shared_pulls();
     if (random_.draw_bool(kLongQueueProbability)) add_long_queue();
     result_.uses_data_sets = scenario_.seed % kDataSetSeedPeriod == 2;
     if (random_.draw_bool(kOverlapProbability)) overlap_submissions();
@@ -70,6 +72,7 @@ class CaseGenerator {
     if (random_.draw_bool(kDatagramGroundProbability)) scenario_.ground_protocol = *scenario_.protocol;
     if (random_.draw_bool(kShardPutProbability)) add_shard_puts();
     if (random_.draw_bool(kRestoreProbability)) add_restores();
+    if (shares_pulls) add_holder_faults();
     return std::move(result_);
   }
 
@@ -209,6 +212,37 @@ class CaseGenerator {
                                      .stream = "model",
                                      .size_bytes = size_bytes,
                                      .content = ContentKind::kCheckpoint});
+    }
+  }
+
+  // Most nodes pull each of a few files, together or in turn. Some also restore the same checkpoints.
+  void add_shared_pulls() {
+    if (random_.draw_bool(0.3)) add_checkpoint_series();
+    for (std::uint64_t index = random_.draw_integer(1, 5); index > 0; --index) {
+      ScenarioTransfer pull{draw_time(), kNoNode, Direction::kPull, "", draw_size()};
+      pull.object = fmt::format("shared-{}", index);
+      if (pull.size_bytes < 140'000 && random_.draw_bool(0.3)) pull.content = ContentKind::kText;
+      for (const NodeId node : orbital_nodes_) {
+        pull.node = node;
+        pull.stream = draw_choice<std::string>({"a", "shared", "shared"});
+        pull.time = random_.draw_bool(0.7) ? pull.time : draw_time();
+        pull.deadline = random_.draw_bool(0.1) ? std::optional(pull.time + random_.draw_duration(1s, 30s)) : std::nullopt;
+        pull.priority = draw_choice<std::int32_t>({0, 0, 0, 0, 5});
+        pull.ordered_by = random_.draw_bool(0.3) ? draw_choice(gateways_) : kNoNode;
+        if (random_.draw_bool(0.8)) scenario_.transfers.push_back(pull);
+      }
+    }
+  }
+
+  void add_holder_faults() {
+    if (random_.draw_bool(0.5)) add_restores();
+    for (std::uint64_t count = random_.draw_integer(0, 4); count > 0; --count) {
+      const bool lies = random_.draw_bool(0.6);
+      result_.device_faults.push_back({.type = lies ? DeviceFaultType::kLyingHolder : DeviceFaultType::kPowerLoss,
+                                       .node = draw_choice(orbital_nodes_),
+                                       .time = lies && random_.draw_bool(0.5) ? 0s : draw_time(),
+                                       .duration = random_.draw_duration(100ms, lies ? 90s : 10s),
+                                       .waits_for_activity = !lies});
     }
   }
 

@@ -6,6 +6,7 @@
 #include "programs/lab/scenario_cluster.h"
 #include "programs/lab/scenario_file.h"
 #include "programs/lab/simulator/file_losses.h"
+#include "programs/lab/simulator/holder_lies.h"
 
 namespace obt {
 namespace {
@@ -132,6 +133,10 @@ void SimulatedFaults::apply_device_fault(const DeviceFault& fault) {
     context_.record_fault(FaultType::kDiskError, fault.node, 0s);
     block_faults_.damage_random_block(node);
     record_damaged_transfers(fault.node);
+  } else if (fault.type == DeviceFaultType::kLyingHolder) {
+    context_.record_fault(FaultType::kWrongData, fault.node, fault.duration);
+    node.set_fragment_filter(create_lying_filter(context_.random));
+    schedule_recovery({fault.node, to_string(fault.type)}, fault.duration, [&node] { node.set_fragment_filter(nullptr); });
   } else if (fault.type >= DeviceFaultType::kLostStoreReplies) {
     store_request_faults_.add_fault(node, fault);
   } else {

@@ -50,6 +50,7 @@ class SimulatedNode final : private DatagramSocket, private StreamNetwork, priva
   }
   void set_store_reachable(bool is_reachable) { file_system_.set_store_reachable(is_reachable); }
   void set_tcp_backhaul(BitRate rate) { network_.get_streams().get_model().set_rate(config_.id, rate); }
+  void set_fragment_filter(FragmentFilter filter) { filter_served_fragment_ = std::move(filter); }
   void set_clock_offset(Duration offset);
   void set_maximum_work_delay(Duration delay);
 
@@ -94,6 +95,7 @@ class SimulatedNode final : private DatagramSocket, private StreamNetwork, priva
   bool knows_added_station_ = false;
   SeededRandom random_;
   NodeKeyRing keys_;
+  FragmentFilter filter_served_fragment_;
   Duration clock_offset_{};
   Duration maximum_work_delay_;
   Duration maximum_store_delay_{};

@@ -16,6 +16,7 @@ enum class DeviceFaultType {
   kBitFlip,
   kOneWayPartition,  // What ground node `node` sends to ground node `peer` is lost.
   kLostBlock,
+  kLyingHolder,  // Orbital node `node` serves wrong data to its neighbors, or none.
   kStoreOutage,  // Archive node `node` cannot reach the object store.
   kSlowStore,
   kLostStoreReplies,  // Some of its changes of the store fail, before or after they take effect.
@@ -24,7 +25,7 @@ enum class DeviceFaultType {
 };
 inline constexpr auto kDeviceFaultNames = std::to_array<std::string_view>(
     {"power_loss", "failed_sync", "failed_operation", "full_disk", "slow_disk", "bit_flip",
-     "one_way_partition", "lost_block", "store_outage", "slow_store", "lost_store_replies", "store_stall",
+     "one_way_partition", "lost_block", "lying_holder", "store_outage", "slow_store", "lost_store_replies", "store_stall",
      "store_crash"});
 
 struct DeviceFault {
@@ -172,6 +173,8 @@ struct SimulationCase {
 inline constexpr std::uint64_t kFirstCheckpointSeed = 1'000'000'000;
 // From this seed on, a case has more orbital nodes and crosslinks between them instead.
 inline constexpr std::uint64_t kFirstCrosslinkSeed = 2'000'000'000;
+// From this seed on, those nodes also pull the same files, and some of them die or lie while they serve them.
+inline constexpr std::uint64_t kFirstNeighborSeed = 2'500'000'000;
 
 // A small fleet with a random workload and random faults, followed by fault-free contacts. With fault_kinds,
 // which are from list_fault_kinds(), it has faults of these kinds only, close together in time.

@@ -19,29 +19,35 @@ struct ServedRead {
   Buffer message;
 };
 
-NeighborMessage compose_reply(ServedRead& served) {
+std::optional<NeighborMessage> compose_reply(ServedRead& served, const FragmentFilter& filter_fragment) {
   ReadReply reply{served.read.number, ReadOutcome::kRefused};
-  if (!served.source) return {reply};
+  if (!served.source) return NeighborMessage{reply};
   try {
     Fragment fragment = served.source->read_fragment(served.read.get_range());
-    return {ReadReply{reply.number, ReadOutcome::kData, fragment.begin_state, fragment.end_state,
+    if (filter_fragment && !filter_fragment(fragment)) return std::nullopt;
+    return NeighborMessage{ReadReply{reply.number, ReadOutcome::kData, fragment.begin_state, fragment.end_state,
                       std::move(fragment.inner_states)},
             fragment.data};
   } catch (const Error& error) {
     served.error = error;
-    if (served.source->path && error.get_code() == ErrorCode::kMalformedData)
+    if (served.source->computes_states && error.get_code() == ErrorCode::kMalformedData)
       reply.outcome = ReadOutcome::kFileChanged;
-    return {reply};
+    return NeighborMessage{reply};
   }
 }
 
 }  // namespace
 
+bool is_valid_ticket(const Manifest& ticket, NodeId node, const ClusterConfig& cluster, const KeyRing& keys) {
+  const NodeConfig* signer = cluster.find_node(ticket.signer);
+  return ticket.orbital_node == node && is_pull_reply(ticket) && ticket.content && signer != nullptr &&
+         signer->role == Role::kArchive && verify_manifest_signature(ticket, keys);
+}
+
 bool ContentServer::verify_ticket(NodeId node, const Manifest& ticket) {
   std::optional<Manifest>& verified_ticket = clients_[node].verified_ticket;
   if (ticket == verified_ticket) return true;
-  if (ticket.orbital_node != node || !is_pull_reply(ticket) || !ticket.content ||
-      !context_.is_gateway(ticket.signer) || !verify_manifest_signature(ticket, context_.keys)) {
+  if (!is_valid_ticket(ticket, node, context_.cluster, context_.keys)) {
     ++context_.counters.invalid_messages;
     return false;
   }
@@ -51,15 +57,12 @@ bool ContentServer::verify_ticket(NodeId node, const Manifest& ticket) {
 
 ContentServer::SharedSource ContentServer::select_source(Client& client, const ReadRequest& request) {
   const Content& content = *request.ticket.content;
-  if (request.encoding == Encoding::kFile && client.file_source && client.file_sha256 == content.sha256)
+  if (request.encoding == Encoding::kFile && client.file_source && client.file_source->sha256 == content.sha256)
     return client.file_source;
   std::optional<LocalContents::Source> source = contents_.open_source(content, request.encoding, request.payload_tag);
   if (!source) return nullptr;
   SharedSource shared_source = std::make_shared<LocalContents::Source>(*std::move(source));
-  if (shared_source->path) {
-    client.file_sha256 = content.sha256;
-    client.file_source = shared_source;
-  }
+  if (shared_source->computes_states) client.file_source = shared_source;
   return shared_source;
 }
 
@@ -98,9 +101,11 @@ void ContentServer::start_reads(NodeId node) {
   if (!client.is_reading) return;
   context_.loop.submit_work(
       WorkLane::kRequest,  // Hashing a file's prefix must not delay the reads that feed a pass.
-      [batch, &keys = context_.keys, self = context_.self, node] {
-        for (ServedRead& served : *batch)
-          served.message = encrypt_neighbor_message(keys, self, node, served.salt, compose_reply(served));
+      [this, batch, node] {
+        for (ServedRead& served : *batch) {
+          if (const std::optional<NeighborMessage> reply = compose_reply(served, filter_fragment_))
+            served.message = encrypt_neighbor_message(context_.keys, context_.self, node, served.salt, *reply);
+        }
       },
       [this, batch, node](const std::optional<Error>&) {
         Client& served_client = clients_.at(node);
@@ -112,7 +117,7 @@ void ContentServer::start_reads(NodeId node) {
           if (!served.error) context_.counters.neighbor_sent_bytes += served.read.size_bytes;
           if (!served.error || served.source != served_client.file_source) continue;
           spdlog::warn("event=neighbor_read_failed error=\"{}\"", served.error->what());
-          contents_.exclude_file(*served.source->path);
+          contents_.exclude_file(served.source->sha256);
           served_client.file_source.reset();
         }
         start_reads(node);

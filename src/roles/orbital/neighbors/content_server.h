@@ -3,14 +3,18 @@
 
 #include <deque>
 
+#include "roles/orbital/neighbors/fragment_filter.h"
 #include "roles/orbital/neighbors/local_contents.h"
 
 namespace obt {
 
+// Whether `ticket` is a gateway's signed reply to a pull of `node`, and names a file.
+bool is_valid_ticket(const Manifest& ticket, NodeId node, const ClusterConfig& cluster, const KeyRing& keys);
+
 class ContentServer {
  public:
-  ContentServer(NodeContext& context, LinkLayer& link, LocalContents& contents)
-      : context_(context), link_(link), contents_(contents) {}
+  ContentServer(NodeContext& context, LinkLayer& link, LocalContents& contents, FragmentFilter filter_fragment)
+      : context_(context), link_(link), contents_(contents), filter_fragment_(std::move(filter_fragment)) {}
 
   // `hops` ends with the node that has encrypted the request.
   void handle_request(const std::vector<NodeId>& hops, const ReadRequest& request);
@@ -30,8 +34,7 @@ class ContentServer {
     std::uint64_t pending_bytes = 0;
     bool is_reading = false;
     std::optional<Manifest> verified_ticket;  // The last one.
-    Sha256Digest file_sha256{};
-    SharedSource file_source;  // The last one with a path.
+    SharedSource file_source;  // The last one that computes states.
     MonotonicTime activity_time;
   };
 
@@ -43,6 +46,7 @@ class ContentServer {
   NodeContext& context_;
   LinkLayer& link_;
   LocalContents& contents_;
+  const FragmentFilter filter_fragment_;
   std::map<NodeId, Client> clients_;
   Timer idle_timer_{context_.loop, [this] { remove_idle_clients(); }};
 };

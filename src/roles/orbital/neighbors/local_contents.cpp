@@ -1,7 +1,9 @@
 #include "roles/orbital/neighbors/local_contents.h"
 
 #include "archive/object_store/directory/directory_store.h"
-#include "archive/shards/object_fragment_reader.h"
+#include "archive/publication/part_pipeline.h"
+#include "format/content/payload/file_index.h"
+#include "format/content/payload/payload_decoder.h"
 
 namespace obt {
 namespace {
@@ -16,6 +18,25 @@ IntervalSet select_announced_ranges(const IntervalSet& ranges) {
   return ranges & Range{0, std::next(ranges.begin(), kMaximumAnnouncedRangeCount)->begin};
 }
 
+// Decoding is sequential, so a range before the previous one starts it again.
+ObjectFragmentReader::RangeSource create_decoding_range_source(std::function<ByteSource()> open_source) {
+  return [open_source = std::move(open_source), source = ByteSource(), offset = UINT64_MAX](
+             Range range, const ByteSink& sink) mutable {
+    if (range.begin < offset) {
+      source = open_source();
+      offset = 0;
+    }
+    for (Bytes chunk(kMebibyte); offset < range.end;) {
+      const bool is_skipped = offset < range.begin;
+      const std::uint64_t limit_bytes = std::min(kMebibyte, (is_skipped ? range.begin : range.end) - offset);
+      const std::size_t size_bytes = source(std::span(chunk).first(limit_bytes));
+      if (size_bytes == 0) return;
+      offset += size_bytes;
+      if (!is_skipped) sink(std::span(chunk).first(size_bytes));
+    }
+  };
+}
+
 }  // namespace
 
 LocalContents::LocalContents(NodeContext& context, FileSystem& file_system, Ledger& ledger,
@@ -27,7 +48,16 @@ LocalContents::LocalContents(NodeContext& context, FileSystem& file_system, Ledg
       bases_(bases),
       data_directory_(context.cluster.get_node(context.self).data_directory),
       data_store_(create_directory_store({data_directory_, context.get_name(context.self)}, file_system,
-                                         context.random)) {}
+                                         context.random)) {
+  for (const auto& [id, entry] : ledger_.get_entries()) add_push(entry);
+}
+
+void LocalContents::add_push(const CustodyEntry& entry) {
+  if (entry.direction != Direction::kPush || !context_.cluster.has_crosslinks()) return;
+  if (push_ids_.size() > 2 * ledger_.get_entries().size())
+    std::erase_if(push_ids_, [this](const auto& item) { return ledger_.find_entry(item.second) == nullptr; });
+  push_ids_[entry.manifest->content->sha256] = entry.id;
+}
 
 LocalContents::StoredPull LocalContents::describe_pull(const CustodyEntry& entry,
                                                        MonotonicTime expiry_time) const {
@@ -49,16 +79,16 @@ void LocalContents::retain_pull(const CustodyEntry& entry) {
   expiry_timer_.arm_after(kExpiryInterval);
 }
 
-void LocalContents::exclude_file(const Path& path) {
-  excluded_paths_[path] = context_.get_time() + kFileExclusionDuration;
+void LocalContents::exclude_file(const Sha256Digest& sha256) {
+  excluded_files_[sha256] = context_.get_time() + kFileExclusionDuration;
   expiry_timer_.arm_after(kExpiryInterval);
 }
 
 void LocalContents::remove_expired_entries() {
   const MonotonicTime time = context_.get_time() + kExpiryInterval;
   std::erase_if(retained_pulls_, [&](const auto& item) { return item.second.expiry_time < time; });
-  std::erase_if(excluded_paths_, [&](const auto& item) { return item.second < time; });
-  if (!retained_pulls_.empty() || !excluded_paths_.empty()) expiry_timer_.arm_after(kExpiryInterval);
+  std::erase_if(excluded_files_, [&](const auto& item) { return item.second < time; });
+  if (!retained_pulls_.empty() || !excluded_files_.empty()) expiry_timer_.arm_after(kExpiryInterval);
 }
 
 std::optional<LocalContents::StoredPull> LocalContents::find_pull(const Sha256Digest& sha256) {
@@ -71,10 +101,47 @@ std::optional<LocalContents::StoredPull> LocalContents::find_pull(const Sha256Di
 
 // A job can change a file in the inbox, but not a checkpoint's copy.
 std::optional<Path> LocalContents::find_file(const Sha256Digest& sha256) const {
-  std::vector<Path> paths = space_.list_paths(sha256);
-  if (const std::optional<Path> copy_path = bases_.find_copy_path(sha256)) paths.insert(paths.begin(), *copy_path);
-  const auto path = std::ranges::find_if(paths, [this](const Path& other) { return !excluded_paths_.contains(other); });
-  return path == paths.end() ? std::nullopt : std::optional(*path);
+  const std::optional<Path> copy_path = bases_.find_copy_path(sha256);
+  return copy_path ? copy_path : space_.find_file(sha256);
+}
+
+const CustodyEntry* LocalContents::find_push(const Sha256Digest& sha256) const {
+  const auto id = push_ids_.find(sha256);
+  const CustodyEntry* entry = id == push_ids_.end() ? nullptr : ledger_.find_entry(id->second);
+  if (entry == nullptr || entry->get_payload_range().empty() || !ledger_.has_whole_payload(*entry)) return nullptr;
+  const Content& content = *entry->manifest->content;
+  const bool has_base = !content.base || bases_.find_copy_path(content.base->sha256);
+  return has_base && content.compression != Compression::kZstd ? entry : nullptr;
+}
+
+std::shared_ptr<ObjectFragmentReader> LocalContents::open_file_reader(const Content& file) const {
+  if (excluded_files_.contains(file.sha256)) return nullptr;
+  if (const std::optional<Path> path = find_file(file.sha256)) {
+    const ObjectDescriptor object{path->lexically_normal().lexically_relative(data_directory_.lexically_normal()),
+                                  file.sha256, file.is_directory};
+    const auto read_range = [&file_system = file_system_, store = data_store_, path, object](Range range, const ByteSink& sink) {
+      if (file_system.get_status(*path).value_or(FileStatus()).is_special)
+        throw Error(ErrorCode::kNotFound, "{} is a link or a special file", path->string());
+      store->read_object_range(object, range, sink);
+    };
+    return std::make_shared<ObjectFragmentReader>(read_range, *path, file);
+  }
+  const CustodyEntry* push = find_push(file.sha256);
+  if (push == nullptr) return nullptr;
+  const Content& content = *push->manifest->content;
+  const auto open_source = [&file_system = file_system_, content, payload = context_.store.open_reader(push->id),
+                            base_path = content.base ? bases_.find_copy_path(content.base->sha256) : std::nullopt] {
+    DecodingSources sources{content.payload_bytes, create_payload_range_reader(payload, content.payload_bytes)};
+    if (content.compression == Compression::kNone)
+      return create_range_source(sources.read_payload, content.payload_bytes, /*read_ahead_count=*/0);
+    if (base_path) {
+      sources.base_bytes = content.base->size_bytes;
+      sources.read_base = create_range_reader(file_system.open_file(*base_path, OpenMode::kRead, CacheMode::kBuffered));
+    }
+    return create_decoding_source(content.verbatim_bytes, sources);
+  };
+  return std::make_shared<ObjectFragmentReader>(create_decoding_range_source(open_source),
+                                                "push " + to_string(push->id), file);
 }
 
 void LocalContents::add_held_ranges(ContentState& state) {
@@ -87,30 +154,24 @@ void LocalContents::add_held_ranges(ContentState& state) {
       state.payload_bytes = source.descriptor.size_bytes;
     }
   }
-  if (find_file(state.sha256)) state.file_ranges = Range{0, kMaximumPayloadBytes};
+  if (!excluded_files_.contains(state.sha256) && (find_file(state.sha256) || find_push(state.sha256) != nullptr)) state.file_ranges = Range{0, kMaximumPayloadBytes};
 }
 
 std::optional<LocalContents::Source> LocalContents::open_source(const Content& content, Encoding encoding,
                                                                 PayloadTag payload_tag) {
-  const std::optional<Path> path = encoding == Encoding::kFile ? find_file(content.sha256) : std::nullopt;
+  const Content file = describe_plain_file(content);
+  const auto reader = encoding == Encoding::kFile ? open_file_reader(file) : nullptr;
   // A whole copy in the custody store needs no hashing, and outlasts the deletion of the file.
   if (const std::optional<StoredPull> pull = find_pull(content.sha256);
       pull && pull->sources.contains(encoding) &&
       (encoding == Encoding::kFile || pull->payload_tag == payload_tag)) {
     const Source& source = pull->sources.at(encoding);
-    if (!path || source.ranges.contains_range({0, content.size_bytes})) return source;
+    if (!reader || source.ranges.contains_range({0, content.size_bytes})) return source;
   }
-  if (!path) return std::nullopt;
-  Content file = describe_plain_file(content);
-  file.origin = path->lexically_normal().lexically_relative(data_directory_.lexically_normal());
+  if (!reader) return std::nullopt;
   const PayloadDescriptor descriptor{.size_bytes = file.size_bytes, .segment_bytes = file.segment_bytes};
-  const auto read_fragment = [&file_system = file_system_, store = data_store_, path, descriptor,
-                              reader = std::make_shared<ObjectFragmentReader>(*data_store_, file)](Range range) {
-    if (file_system.get_status(*path).value_or(FileStatus()).is_special)
-      throw Error(ErrorCode::kNotFound, "{} is a link or a special file", path->string());
-    return reader->read_fragment(descriptor, range);
-  };
-  return Source{read_fragment, descriptor, Range{0, file.size_bytes}, path};
+  return Source{std::bind_front(&ObjectFragmentReader::read_fragment, reader, descriptor), descriptor,
+                Range{0, file.size_bytes}, /*computes_states=*/true, file.sha256};
 }
 
 }  // namespace obt

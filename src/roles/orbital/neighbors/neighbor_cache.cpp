@@ -27,13 +27,14 @@ PassClaim describe_claim(const CustodyEntry& entry) {
 }  // namespace
 
 NeighborCache::NeighborCache(CustodyAgent& agent, FileSystem& file_system, const ReplyTable& replies,
-                             StatusPublisher& statuses, Inbox& inbox, InboxSpace& space, const BaseCache& bases)
+                             StatusPublisher& statuses, Inbox& inbox, InboxSpace& space, const BaseCache& bases, FragmentFilter filter_served_fragment)
     : agent_(agent),
       context_(agent.context),
       replies_(replies),
       statuses_(statuses),
       space_(space),
       contents_(agent.context, file_system, agent.ledger, space, bases),
+      server_(agent.context, *agent.link, contents_, std::move(filter_served_fragment)),
       fetcher_(agent, directory_, inbox, space, [this] { schedule_update(); }) {
   agent_.neighbor_client = this;
 }

@@ -9,7 +9,7 @@ namespace obt {
 class NeighborCache final : private NeighborClient {
  public:
   NeighborCache(CustodyAgent& agent, FileSystem& file_system, const ReplyTable& replies, StatusPublisher& statuses,
-                Inbox& inbox, InboxSpace& space, const BaseCache& bases);
+                Inbox& inbox, InboxSpace& space, const BaseCache& bases, FragmentFilter filter_served_fragment);
 
   // For the PullPlanner. `pulls` are the next ones, in send order.
   void set_next_pulls(const std::vector<CustodyEntry*>& pulls);
@@ -19,6 +19,7 @@ class NeighborCache final : private NeighborClient {
   // Whether a new pull asks the neighbors before it uses the uplink.
   bool expects_shared_content() const;
 
+  void add_push(const CustodyEntry& entry) { contents_.add_push(entry); }
   void handle_visible_pull(CustodyEntry& entry);  // Before its data is released.
   // Adds the progress. Returns a reason while neighbors supply the pull, or it waits for them.
   std::optional<Reason> describe_pull(const CustodyEntry& entry, TransferStatus& status) const;
@@ -58,7 +59,7 @@ class NeighborCache final : private NeighborClient {
   const InboxSpace& space_;
   NeighborDirectory directory_{context_};
   LocalContents contents_;
-  ContentServer server_{context_, *agent_.link, contents_};
+  ContentServer server_;
   ContentFetcher fetcher_;
   std::vector<TransferId> next_pull_ids_;
   std::map<TransferId, Pull> pulls_;         // The next ones, and those with data from neighbors.

@@ -1,0 +1,26 @@
+#include "roles/gateway/standby/standby_rules.h"
+
+namespace obt {
+
+void StandbyRules::read_new_records() {
+  while (!apply_segment(log_.read_records<Change>(position_)).is_at_end) {
+  }
+}
+
+void StandbyRules::change_rule(const StandbyStream& standby, const std::optional<StandbyRule>& rule) {
+  do {
+    read_new_records();
+  } while (!apply_segment(log_.append_record(position_, Change{standby, rule})).is_appended);
+}
+
+LogProgress StandbyRules::apply_segment(const LogSegment<Change>& segment) {
+  if (segment.is_restarted) rules_.clear();
+  for (const auto& [standby, rule] : segment.records) {
+    rules_.erase(standby);
+    if (rule) rules_.emplace(standby, *rule);
+  }
+  position_ = segment.end;
+  return LogProgress(segment);
+}
+
+}  // namespace obt

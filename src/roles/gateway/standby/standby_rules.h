@@ -1,0 +1,55 @@
+// The standing requests of `obt standby`. They are the effect of a log, which every gateway reads.
+#pragma once
+
+#include "archive/object_store/record_log.h"
+
+namespace obt {
+
+inline constexpr const char* kStandbyLogKey = "logs/standbys";
+
+// The stream of an inbox that gets the checkpoints.
+struct StandbyStream {
+  NodeId node = kNoNode;
+  std::string stream;
+
+  auto operator<=>(const StandbyStream&) const = default;
+  OBT_FIELDS(node, stream)
+};
+
+struct StandbyRule {
+  std::string source_node_name;
+  std::string source_stream;
+  std::uint32_t kept_count = 0;
+  std::int32_t priority = 0;
+  std::string token_name;
+
+  OBT_FIELDS(source_node_name, source_stream, kept_count, priority, token_name)
+};
+
+// Not thread-safe.
+class StandbyRules {
+ public:
+  explicit StandbyRules(ObjectStore& store) : log_(store, kStandbyLogKey) {}
+
+  // Both block and throw Error.
+  void read_new_records();
+  void change_rule(const StandbyStream& standby, const std::optional<StandbyRule>& rule);  // nullopt removes it.
+
+  const std::map<StandbyStream, StandbyRule>& get_rules() const { return rules_; }
+
+ private:
+  struct Change {
+    StandbyStream standby;
+    std::optional<StandbyRule> rule;
+
+    OBT_FIELDS(standby, rule)
+  };
+
+  LogProgress apply_segment(const LogSegment<Change>& segment);
+
+  const RecordLog log_;
+  LogPosition position_;
+  std::map<StandbyStream, StandbyRule> rules_;
+};
+
+}  // namespace obt
