@@ -110,7 +110,9 @@ def run_fleet(arguments: argparse.Namespace, root: Path) -> None:
     shard_count = round(arguments.offered_gb_per_day / arguments.shard_gb * scale.push_period_s / DAY_S)
     rows = (directory / "transfers.csv").read_text().splitlines()[1:]
     rows += [
-        f"0,{node},pull,shards,{size_bytes},,shard-{index}" for node in push_times for index in range(shard_count)
+        f"0,{node},pull,shards,{size_bytes},,shard-{index}"
+        for node in push_times
+        for index in range(shard_count)
     ]
     write_lines(directory / "transfers.csv", [PULL_HEADER, *rows])
     report = run_lab(arguments, directory)

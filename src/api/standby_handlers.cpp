@@ -12,7 +12,8 @@ constexpr std::uint32_t kDefaultStandbyFileCount = 2;  // A job may still be rea
 std::shared_ptr<ObjectStore> open_standby_store(const ApiCall& call) {
   const NodeConfig& node = call.node.get_self();
   if (node.role != Role::kArchive)
-    throw Error(ErrorCode::kInvalidArgument, "the archive keeps standbys: call an archive node, not {}", node.name);
+    throw Error(ErrorCode::kInvalidArgument, "the archive keeps standbys: call an archive node, not {}",
+                node.name);
   call.wait_until_caught_up();
   return call.node.open_file_store();
 }
@@ -27,7 +28,8 @@ Json describe_standby(const ApiCall& call, const StandbyStream& standby, const S
 }
 
 NodeConfig get_orbital_parameter(const ApiCall& call, const std::string& name) {
-  NodeConfig node = call.node.read_cluster([&](const ClusterConfig& cluster) { return cluster.get_node(get_parameter(call.query, name)); });
+  NodeConfig node = call.node.read_cluster(
+      [&](const ClusterConfig& cluster) { return cluster.get_node(get_parameter(call.query, name)); });
   if (node.role != Role::kOrbital)
     throw Error(ErrorCode::kInvalidArgument, "{}={} is not an orbital node", name, node.name);
   return node;
@@ -49,7 +51,8 @@ HttpResponse list_standbys(const ApiCall& call) {
 HttpResponse set_standby(const ApiCall& call) {
   const std::shared_ptr<ObjectStore> store = open_standby_store(call);
   const StandbyStream standby{get_orbital_parameter(call, "node").id, get_parameter(call.query, "stream")};
-  const StandbyRule rule{get_orbital_parameter(call, "source_node").name, get_parameter(call.query, "source_stream"),
+  const StandbyRule rule{get_orbital_parameter(call, "source_node").name,
+                         get_parameter(call.query, "source_stream"),
                          get_integer_parameter<std::uint32_t>(call.query, "keep", kDefaultStandbyFileCount),
                          get_integer_parameter<std::int32_t>(call.query, "priority", 0), call.token.name};
   for (const std::string& stream : {standby.stream, rule.source_stream}) {
@@ -57,7 +60,8 @@ HttpResponse set_standby(const ApiCall& call) {
     reject_reserved_name(stream);
     authorize_stream(call.token, stream);
   }
-  if (rule.kept_count == 0) throw Error(ErrorCode::kInvalidArgument, "keep=0 would delete the newest checkpoint");
+  if (rule.kept_count == 0)
+    throw Error(ErrorCode::kInvalidArgument, "keep=0 would delete the newest checkpoint");
   StandbyRules(*store).change_rule(standby, rule);
   return make_json_response(describe_standby(call, standby, rule));
 }
@@ -70,7 +74,8 @@ HttpResponse remove_standby(const ApiCall& call) {
   const std::string node_name = get_parameter(call.query, "node");
   const std::string stream = get_parameter(call.query, "stream");
   for (const auto& [standby, rule] : std::map(rules.get_rules())) {
-    if (standby.stream != stream || to_lower_case(call.get_name_lookup()(standby.node)) != to_lower_case(node_name))
+    if (standby.stream != stream ||
+        to_lower_case(call.get_name_lookup()(standby.node)) != to_lower_case(node_name))
       continue;
     rules.change_rule(standby, std::nullopt);
     return make_json_response(describe_standby(call, standby, rule));

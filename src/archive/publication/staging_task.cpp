@@ -404,7 +404,8 @@ void StagingTask::begin_object(const PayloadReader* reader, bool is_behind) {
   output_ = std::move(output);
   if (resumed_parts_.count_bytes() > 0 || retained_sequence_ != 0) return;
   const auto* foreign_payload = std::get_if<ForeignPayload>(&source_);
-  if (!reader || content_.compression != Compression::kNone || (foreign_payload && !foreign_payload->may_be_linked))
+  if (!reader || content_.compression != Compression::kNone ||
+      (foreign_payload && !foreign_payload->may_be_linked))
     return;
   const std::optional<Path> path = reader->get_file_path();
   FileSystem& file_system = environment_.file_system;

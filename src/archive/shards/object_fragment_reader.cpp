@@ -11,9 +11,10 @@ constexpr std::size_t kMaximumCachedBlocks = 3;
 }  // namespace
 
 ObjectFragmentReader::ObjectFragmentReader(ObjectStore& store, const Content& content)
-    : ObjectFragmentReader(std::bind_front(&ObjectStore::read_object_range, &store,
-                                           ObjectDescriptor{content.origin, content.sha256, content.is_directory}),
-                           content.origin.empty() ? "" : store.format_location(content.origin), content) {}
+    : ObjectFragmentReader(
+          std::bind_front(&ObjectStore::read_object_range, &store,
+                          ObjectDescriptor{content.origin, content.sha256, content.is_directory}),
+          content.origin.empty() ? "" : store.format_location(content.origin), content) {}
 
 Fragment ObjectFragmentReader::read_fragment(const PayloadDescriptor& descriptor, Range range) {
   OBT_CHECK(descriptor.size_bytes == content_.payload_bytes && is_valid_fragment_range(descriptor, range));
@@ -45,7 +46,7 @@ ObjectFragmentReader::Block ObjectFragmentReader::read_block(std::uint64_t index
   const Range range{index * kBlockBytes, std::min((index + 1) * kBlockBytes, content_.payload_bytes)};
   Block block;
   read_range_(range,
-      [&](ByteView bytes) { block.bytes.insert(block.bytes.end(), bytes.begin(), bytes.end()); });
+              [&](ByteView bytes) { block.bytes.insert(block.bytes.end(), bytes.begin(), bytes.end()); });
   const Error change_error(ErrorCode::kMalformedData, "{} was changed after its publication", location_);
   if (block.bytes.size() != range.size()) throw Error(change_error);
   Sha256Hasher hasher(index == 0 ? kInitialChainState : block_end_states_[index - 1], range.begin);

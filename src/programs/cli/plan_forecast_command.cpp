@@ -76,13 +76,16 @@ std::string format_shortfall(const Forecast& forecast, DirectionForecast NodeFor
 }
 
 std::string format_pull_sharing(const Forecast& forecast, const PullSharing& sharing) {
-  if (!sharing.has_crosslinks) return "The plan has no crosslinks, so a shard crosses an uplink once for each node.";
+  if (!sharing.has_crosslinks)
+    return "The plan has no crosslinks, so a shard crosses an uplink once for each node.";
   if (sharing.shared_percent == 100)
     return "The shards count as shared: each crosses an uplink once for all nodes that crosslinks connect.";
   double shared_bytes = 0;
-  for (const NodeForecast& node : forecast.nodes) shared_bytes += node.shared_pull_capacity_bytes / forecast.nodes.size();
+  for (const NodeForecast& node : forecast.nodes)
+    shared_bytes += node.shared_pull_capacity_bytes / forecast.nodes.size();
   return fmt::format(
-      "{:g}% of the shards count as distinct, and gain nothing from crosslinks. If connected nodes pull the same "
+      "{:g}% of the shards count as distinct, and gain nothing from crosslinks. If connected nodes pull the "
+      "same "
       "shards (--shared-percent 100), the plan carries {} a day for each on average.",
       100 - sharing.shared_percent, format_bytes(shared_bytes));
 }
@@ -101,12 +104,13 @@ Json describe_forecast(const Forecast& forecast, const ClusterConfig& cluster, c
                      {"passes_per_day", node.passes_per_day},
                      {"push", describe_direction(node.push)},
                      {"pull", describe_direction(node.pull)},
-{"shared_pull_capacity_bytes_per_day", std::llround(node.shared_pull_capacity_bytes)},
+                     {"shared_pull_capacity_bytes_per_day", std::llround(node.shared_pull_capacity_bytes)},
                      {"days_until_full", node.days_until_full},
                      {"days_until_full_keeping_pulls", node.days_until_full_keeping_pulls},
                      {"days_until_full_without_releases", node.days_until_full_without_releases}});
   }
-  return {{"period_s", to_seconds(forecast.period)}, {"pull_sharing", sharing.get_case_name()}, {"nodes", nodes}};
+  return {
+      {"period_s", to_seconds(forecast.period)}, {"pull_sharing", sharing.get_case_name()}, {"nodes", nodes}};
 }
 
 void print_forecast(const Forecast& forecast, const ClusterConfig& cluster, const PullSharing& sharing) {
@@ -129,14 +133,15 @@ void print_forecast(const Forecast& forecast, const ClusterConfig& cluster, cons
       "full:\n{}\n{}\n{}\n{}\n",
       format_duration(forecast.period), format_table(table),
       format_shortfall(forecast, &NodeForecast::push, "Pushes"),
-      format_shortfall(forecast, &NodeForecast::pull, "Pulled shards"), format_pull_sharing(forecast, sharing));
+      format_shortfall(forecast, &NodeForecast::pull, "Pulled shards"),
+      format_pull_sharing(forecast, sharing));
 }
 
 ExitStatus run_forecast(const ForecastArguments& arguments, const GlobalOptions& global) {
   const SelectedPlan plan = select_plan(arguments.plan_path, arguments.tables.crosslinks_path, global);
   const std::vector<PlanRow> rows = select_served_rows(plan, arguments.tables.read_stations());
-  const Forecast forecast =
-      forecast_plan(plan, rows, collect_demands(arguments, plan, global), arguments.loss_percent / 100, arguments.shared_percent / 100);
+  const Forecast forecast = forecast_plan(plan, rows, collect_demands(arguments, plan, global),
+                                          arguments.loss_percent / 100, arguments.shared_percent / 100);
   const PullSharing sharing{!plan.relay_plan.crosslinks.empty(), arguments.shared_percent};
   global.use_json ? print_json(describe_forecast(forecast, plan.cluster, sharing))
                   : print_forecast(forecast, plan.cluster, sharing);
@@ -156,7 +161,9 @@ void register_plan_forecast_command(Command plan) {
   command.add_option("--pull-per-day", &arguments->pull_per_day, "What each node pulls")
       .set_value_name("SIZE")
       .show_default();
-  command.add_option("--shared-percent", &arguments->shared_percent, "The part of those pulls that all nodes have in common")
+  command
+      .add_option("--shared-percent", &arguments->shared_percent,
+                  "The part of those pulls that all nodes have in common")
       .set_range(0, 100)
       .show_default();
   arguments->tables.add_options(command);

@@ -148,7 +148,8 @@ Forecast forecast_plan(const SelectedPlan& plan, std::span<const PlanRow> rows,
   for (const NodeDemand& demand : demands)
     payloads[ids.at(to_lower_case(demand.node))] = {demand.compute_daily_push_payload(),
                                                     demand.compute_daily_pull_payload()};
-  return compute_forecast(cluster, {0, std::move(contacts), plan.relay_plan}, payloads, loss_fraction, shared_fraction);
+  return compute_forecast(cluster, {0, std::move(contacts), plan.relay_plan}, payloads, loss_fraction,
+                          shared_fraction);
 }
 
 }  // namespace obt

@@ -15,9 +15,10 @@ struct StandbyArguments {
 std::string format_standbys(const Json& standbys) {
   std::vector<TableRow> rows = {{"STANDBY", "STREAM", "SOURCE", "KEEP", "PRIORITY"}};
   for (const Json& standby : standbys) {
-    rows.push_back({standby["node"], standby["stream"],
-                    standby["source_node"].get<std::string>() + "/" + standby["source_stream"].get<std::string>(),
-                    standby["keep"].dump(), standby["priority"].dump()});
+    rows.push_back(
+        {standby["node"], standby["stream"],
+         standby["source_node"].get<std::string>() + "/" + standby["source_stream"].get<std::string>(),
+         standby["keep"].dump(), standby["priority"].dump()});
   }
   return standbys.empty() ? "No standbys.\n" : format_table(rows);
 }
@@ -47,7 +48,9 @@ ExitStatus run_standby_remove(ClientSession& session, const StandbyArguments& ar
 }
 
 void add_standby_options(Command command, QueryParameters& parameters) {
-  command.add_option("--to", &parameters["node"], "The standby, an orbital node").set_value_name("NODE").set_required();
+  command.add_option("--to", &parameters["node"], "The standby, an orbital node")
+      .set_value_name("NODE")
+      .set_required();
   command.add_option("--stream", &parameters["stream"], "The stream of its inbox").set_required();
 }
 

@@ -269,7 +269,8 @@ class NodeEngine final : public Engine, private ArchiveListener {
                                 receipts_,
                                 disk_monitor_,
                                 archive_monitor_.get(),
-                                environment.use_ingest_threads ? count_encoder_threads() : 0, environment.filter_served_fragment};
+                                environment.use_ingest_threads ? count_encoder_threads() : 0,
+                                environment.filter_served_fragment};
     if (agent_.context.is_orbital(environment.self)) return std::make_unique<OrbitalRole>(services);
     if (agent_.context.is_station(environment.self)) return std::make_unique<StationRole>(services);
     return std::make_unique<GatewayRole>(services, *environment.archive);

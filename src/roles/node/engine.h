@@ -37,7 +37,7 @@ struct EngineEnvironment {
   PlanFileErrors plan_file_errors;
   std::uint64_t directory_fingerprint = 0;  // It changes when the data directory is copied.
   OldDiskHandler handle_old_disk;           // Optional.
-  FragmentFilter filter_served_fragment;  // Only in simulation.
+  FragmentFilter filter_served_fragment;    // Only in simulation.
 };
 
 inline constexpr std::size_t kMaximumProblemExampleCount = 50;

@@ -112,7 +112,7 @@ class OrbitalRole final : public TransferEndpoint {
   NeighborCache neighbors_;
   StandbyPruner standby_pruner_;
   PullPlanner pull_planner_{agent_.context, *agent_.link,       agent_.peers,   agent_.router, agent_.ledger,
-                            statuses_,      inbox_.get_queue(), pull_reserver_, inbox_space_, neighbors_};
+                            statuses_,      inbox_.get_queue(), pull_reserver_, inbox_space_,  neighbors_};
   ShardLister shard_lister_{agent_.context, agent_.peers, agent_.router};
   DeferredPulls deferred_pulls_{agent_.context, agent_.ledger, catalog_,     statuses_,
                                 registry_,      inbox_,        shard_lister_};

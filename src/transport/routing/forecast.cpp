@@ -60,7 +60,8 @@ std::vector<std::vector<PassAccess>> list_relayed_accesses(const ContactPlan& pl
 }
 
 // Returns the file bytes that each orbital node can move in `period`. The nodes that reach a pass share it in
-// proportion to their demands, as far as their routes allow. A shared file crosses the pass once for all of them.
+// proportion to their demands, as far as their routes allow. A shared file crosses the pass once for all of
+// them.
 std::map<NodeId, double> compute_capacities(const ClusterConfig& cluster, std::span<const Pass> passes,
                                             std::span<const std::vector<PassAccess>> accesses,
                                             const std::map<NodeId, DailyDemand>& demands, Direction direction,
@@ -92,8 +93,8 @@ std::map<NodeId, double> compute_capacities(const ClusterConfig& cluster, std::s
     }
     total_demand = std::lerp(total_demand, largest_demand, shared_fraction);
     const double foreign_shared_demand = shared_fraction * (largest_demand - get_demand(pass.node));
-    capacities[pass.node] +=
-        volume * goodput_fraction * (foreign_shared_demand > 0 ? 1 - foreign_shared_demand / total_demand : 1);
+    capacities[pass.node] += volume * goodput_fraction *
+                             (foreign_shared_demand > 0 ? 1 - foreign_shared_demand / total_demand : 1);
     for (const PassAccess& access :
          total_demand > 0 ? std::span(accesses[index]) : std::span<const PassAccess>()) {
       const double share =
@@ -108,13 +109,15 @@ std::map<NodeId, double> compute_capacities(const ClusterConfig& cluster, std::s
 }  // namespace
 
 Forecast compute_forecast(const ClusterConfig& cluster, const ContactPlan& plan,
-                          const std::map<NodeId, DailyDemand>& demands, double loss_fraction, double shared_fraction) {
+                          const std::map<NodeId, DailyDemand>& demands, double loss_fraction,
+                          double shared_fraction) {
   Forecast forecast{compute_period(plan)};
   const double day_count = to_seconds(forecast.period) / to_seconds(24h);
   const std::vector<Pass> passes = group_passes(plan);
   const auto accesses = list_relayed_accesses(plan, passes, demands);
   const auto compute_case = [&](Direction direction, double fraction) {
-    return compute_capacities(cluster, passes, accesses, demands, direction, forecast.period, loss_fraction, fraction);
+    return compute_capacities(cluster, passes, accesses, demands, direction, forecast.period, loss_fraction,
+                              fraction);
   };
   auto push_capacities = compute_case(Direction::kPush, 0);
   auto pull_capacities = compute_case(Direction::kPull, shared_fraction);

@@ -37,6 +37,7 @@ struct Forecast {
 // `demands` selects the orbital nodes. A station's backhaul is shared in proportion to contact volume.
 // shared_fraction of each node's pulls are files that the nodes which crosslinks connect it to pull too.
 Forecast compute_forecast(const ClusterConfig& cluster, const ContactPlan& plan,
-                          const std::map<NodeId, DailyDemand>& demands, double loss_fraction, double shared_fraction = 0);
+                          const std::map<NodeId, DailyDemand>& demands, double loss_fraction,
+                          double shared_fraction = 0);
 
 }  // namespace obt

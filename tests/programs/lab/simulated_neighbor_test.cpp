@@ -14,7 +14,8 @@ struct SimulatedNeighborTest : SimulatedFleet {
   SimulatedNeighborTest() {
     while (chain.size() < 4) {
       scenario.nodes.push_back({fmt::format("sat-{}", chain.size()), Role::kOrbital});
-      ScenarioCrosslink crosslink{chain.back(), static_cast<NodeId>(scenario.nodes.size()), 0s, 1h, BitRate::from_mbps(40)};
+      ScenarioCrosslink crosslink{chain.back(), static_cast<NodeId>(scenario.nodes.size()), 0s, 1h,
+                                  BitRate::from_mbps(40)};
       scenario.crosslink_plan.push_back(crosslink);
       crosslink.loss_fraction = 0.005;
       crosslink.delay = 12ms;
@@ -39,8 +40,12 @@ struct SimulatedNeighborTest : SimulatedFleet {
   }
 
   ScenarioTransfer& add_pull(int distance, const std::string& object, Duration time = 0s) {
-    return scenario.transfers.emplace_back(ScenarioTransfer{
-        .time = time, .node = chain[distance], .direction = Direction::kPull, .stream = "shards", .size_bytes = kFileBytes, .object = object});
+    return scenario.transfers.emplace_back(ScenarioTransfer{.time = time,
+                                                            .node = chain[distance],
+                                                            .direction = Direction::kPull,
+                                                            .stream = "shards",
+                                                            .size_bytes = kFileBytes,
+                                                            .object = object});
   }
 
   // Expects every pull to become visible. Returns the bytes that crossed the uplink, in files.
@@ -58,7 +63,7 @@ struct SimulatedNeighborTest : SimulatedFleet {
   std::vector<NodeId> chain{kSatellite};
   std::function<void(const SimulationContext&, SimulatedNodes&)> inject_fault;
   std::map<NodeId, std::map<std::string, std::uint64_t>> counters;
-  std::map<std::size_t, TransferStatus> statuses;        // By row, as is the next.
+  std::map<std::size_t, TransferStatus> statuses;  // By row, as is the next.
   std::map<std::size_t, std::set<std::string>> reasons;
 };
 OBT_TEST_BOTH_PROTOCOLS(SimulatedNeighborTest);
@@ -73,7 +78,8 @@ bool corrupt_consistently(Fragment& fragment) {
   Sha256Hasher hasher(fragment.begin_state, fragment.offset);
   hasher.append_bytes(fragment.data.get_view());
   fragment.inner_states.clear();
-  fragment.end_state = fragment.get_range().end == fragment.descriptor.size_bytes ? hasher.get_digest() : hasher.get_state();
+  fragment.end_state =
+      fragment.get_range().end == fragment.descriptor.size_bytes ? hasher.get_digest() : hasher.get_state();
   return true;
 }
 
@@ -133,7 +139,8 @@ TEST_P(CompactNeighborTest, FetcherThatGetsNoUplinkIsReplaced) {
   scenario.transfers[0].priority = 1;
   // The fetcher has its ticket by then, and loses the large packets that carry data.
   simulation_case.packet_filter = [this](NodePair pair, Duration, std::size_t size_bytes) {
-    return pair == NodePair(chain[2], chain[3]) && size_bytes > 1000 ? std::nullopt : std::optional<Duration>(0s);
+    return pair == NodePair(chain[2], chain[3]) && size_bytes > 1000 ? std::nullopt
+                                                                     : std::optional<Duration>(0s);
   };
   EXPECT_EQ(run_fleet().rows[1].state, RowState::kVisible);
 }
@@ -178,7 +185,11 @@ TEST_P(CompactNeighborTest, SilentHolderDoesNotDelayAnAdmittedDeadline) {
 TEST_P(CompactNeighborTest, PendingPushServesAPullOfTheSameFile) {
   add_pass(kStation, 1s, 8s);
   scenario.contacts[0].downlink = scenario.plan[0].downlink = BitRate::from_mbps(0.2);
-  scenario.transfers.push_back({.node = chain[1], .stream = "logs", .size_bytes = kFileBytes, .content = ContentKind::kText, .object = "text"});
+  scenario.transfers.push_back({.node = chain[1],
+                                .stream = "logs",
+                                .size_bytes = kFileBytes,
+                                .content = ContentKind::kText,
+                                .object = "text"});
   add_pull(3, "text").content = ContentKind::kText;
   EXPECT_EQ(run_fleet().rows[1].state, RowState::kVisible);
   EXPECT_THAT(statuses[1].neighbor_bytes, ElementsAre(Pair(chain[1], kFileBytes)));

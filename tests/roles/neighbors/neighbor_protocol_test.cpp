@@ -16,8 +16,8 @@ constexpr NodeId kGateway = 4;
 
 TEST(NeighborCipherTest, OnlyTheReceiverDecryptsAnUnchangedMessage) {
   const std::string text = "the bytes of a checkpoint";
-  const Buffer bytes = encrypt_neighbor_message(NodeKeyRing(create_seeded_key_set(kHolder)), kHolder, kPuller, {7},
-                                                {ReadReply{42}, Buffer::copy_from(as_bytes(text))});
+  const Buffer bytes = encrypt_neighbor_message(NodeKeyRing(create_seeded_key_set(kHolder)), kHolder, kPuller,
+                                                {7}, {ReadReply{42}, Buffer::copy_from(as_bytes(text))});
   EXPECT_THAT(std::string(as_text(bytes.get_view())), testing::Not(testing::HasSubstr(text)));
   const NodeKeyRing puller_keys(create_seeded_key_set(kPuller));
   const NeighborMessage message = decrypt_neighbor_message(puller_keys, kHolder, kPuller, bytes.get_view());
@@ -27,9 +27,12 @@ TEST(NeighborCipherTest, OnlyTheReceiverDecryptsAnUnchangedMessage) {
   const NodeKeyRing relay_keys(create_seeded_key_set(kRelay));
   EXPECT_THROW(decrypt_neighbor_message(relay_keys, kHolder, kPuller, bytes.get_view()), Error);
   EXPECT_THROW(decrypt_neighbor_message(puller_keys, kRelay, kPuller, bytes.get_view()), Error);
-  EXPECT_THROW(decrypt_neighbor_message(NodeKeyRing(create_seeded_key_set(kHolder)), kPuller, kHolder, bytes.get_view()), Error);
+  EXPECT_THROW(decrypt_neighbor_message(NodeKeyRing(create_seeded_key_set(kHolder)), kPuller, kHolder,
+                                        bytes.get_view()),
+               Error);
   for (std::size_t index = 0; index < bytes.size(); ++index) {
-    EXPECT_THROW(decrypt_neighbor_message(puller_keys, kHolder, kPuller, bytes.get_view().first(index)), Error);
+    EXPECT_THROW(decrypt_neighbor_message(puller_keys, kHolder, kPuller, bytes.get_view().first(index)),
+                 Error);
     const Buffer changed = Buffer::copy_from(bytes.get_view());
     changed.get_view()[index] ^= 1;
     EXPECT_THROW(decrypt_neighbor_message(puller_keys, kHolder, kPuller, changed.get_view()), Error);
@@ -41,7 +44,9 @@ TEST(NeighborTicketTest, OnlyAGatewaysReplyToTheRequestingNodeIsATicket) {
       .nodes = {{.id = kHolder}, {.id = kRelay}, {.id = kPuller}, {.id = kGateway, .role = Role::kArchive}}};
   const NodeKeyRing keys(create_seeded_key_set(kHolder));
   const auto create_ticket = [](NodeId signer) {
-    Manifest reply{.orbital_node = kPuller, .direction = Direction::kPull, .content = Content{.sha256 = {1}},
+    Manifest reply{.orbital_node = kPuller,
+                   .direction = Direction::kPull,
+                   .content = Content{.sha256 = {1}},
                    .state = TransferState::kActive};
     sign_manifest(reply, signer, NodeKeyRing(create_seeded_key_set(signer)));
     return reply;
@@ -60,9 +65,13 @@ TEST(FetcherElectionTest, NoTwoNodesYieldToEachOtherAndNoneYieldsToAStalledOne) 
   candidates.reserve(128);
   for (NodeId bits = 0; bits < 128; ++bits) {
     const auto get_bit = [bits](int index) { return bits >> index & 1; };
-    candidates.push_back({bits + 1,
-                          {static_cast<int>(get_bit(0)), std::nullopt, WallTime(get_bit(1) * 1h), get_bit(2) == 1},
-                          get_bit(3) == 1, get_bit(4), 1000 + get_bit(5), get_bit(6) * 900 + 1});
+    candidates.push_back(
+        {bits + 1,
+         {static_cast<int>(get_bit(0)), std::nullopt, WallTime(get_bit(1) * 1h), get_bit(2) == 1},
+         get_bit(3) == 1,
+         get_bit(4),
+         1000 + get_bit(5),
+         get_bit(6) * 900 + 1});
   }
   for (const FetchCandidate& first : candidates) {
     for (const FetchCandidate& second : candidates) {

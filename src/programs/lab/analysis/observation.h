@@ -61,7 +61,7 @@ enum class FaultType {
   kDrain,  // The station takes no custody.
   kKeyChange,
   kPacketLoss,  // On the node's ground links.
-  kWrongData,  // The node serves wrong data to its neighbors.
+  kWrongData,   // The node serves wrong data to its neighbors.
 };
 
 struct ObservedFault {

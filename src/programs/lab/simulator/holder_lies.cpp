@@ -22,7 +22,8 @@ void recompute_chain_states(Fragment& fragment) {
 
 FragmentFilter create_lying_filter(SeededRandom& random) {
   using enum Lie;
-  const auto lie = random.draw_element<Lie>({kSilence, kWrongData, kConsistentData, kConsistentData, kWrongSize});
+  const auto lie =
+      random.draw_element<Lie>({kSilence, kWrongData, kConsistentData, kConsistentData, kWrongSize});
   return [&random, lie, probability = random.draw_element<double>({0.2, 1})](Fragment& fragment) {
     if (!random.draw_bool(probability)) return true;
     spdlog::info("FAULT lie={} about offset {}", static_cast<int>(lie), fragment.offset);

@@ -226,7 +226,8 @@ class CaseGenerator {
         pull.node = node;
         pull.stream = draw_choice<std::string>({"a", "shared", "shared"});
         pull.time = random_.draw_bool(0.7) ? pull.time : draw_time();
-        pull.deadline = random_.draw_bool(0.1) ? std::optional(pull.time + random_.draw_duration(1s, 30s)) : std::nullopt;
+        pull.deadline =
+            random_.draw_bool(0.1) ? std::optional(pull.time + random_.draw_duration(1s, 30s)) : std::nullopt;
         pull.priority = draw_choice<std::int32_t>({0, 0, 0, 0, 5});
         pull.ordered_by = random_.draw_bool(0.3) ? draw_choice(gateways_) : kNoNode;
         if (random_.draw_bool(0.8)) scenario_.transfers.push_back(pull);
@@ -238,11 +239,12 @@ class CaseGenerator {
     if (random_.draw_bool(0.5)) add_restores();
     for (std::uint64_t count = random_.draw_integer(0, 4); count > 0; --count) {
       const bool lies = random_.draw_bool(0.6);
-      result_.device_faults.push_back({.type = lies ? DeviceFaultType::kLyingHolder : DeviceFaultType::kPowerLoss,
-                                       .node = draw_choice(orbital_nodes_),
-                                       .time = lies && random_.draw_bool(0.5) ? 0s : draw_time(),
-                                       .duration = random_.draw_duration(100ms, lies ? 90s : 10s),
-                                       .waits_for_activity = !lies});
+      result_.device_faults.push_back(
+          {.type = lies ? DeviceFaultType::kLyingHolder : DeviceFaultType::kPowerLoss,
+           .node = draw_choice(orbital_nodes_),
+           .time = lies && random_.draw_bool(0.5) ? 0s : draw_time(),
+           .duration = random_.draw_duration(100ms, lies ? 90s : 10s),
+           .waits_for_activity = !lies});
     }
   }
 

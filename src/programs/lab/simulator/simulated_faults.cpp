@@ -136,7 +136,8 @@ void SimulatedFaults::apply_device_fault(const DeviceFault& fault) {
   } else if (fault.type == DeviceFaultType::kLyingHolder) {
     context_.record_fault(FaultType::kWrongData, fault.node, fault.duration);
     node.set_fragment_filter(create_lying_filter(context_.random));
-    schedule_recovery({fault.node, to_string(fault.type)}, fault.duration, [&node] { node.set_fragment_filter(nullptr); });
+    schedule_recovery({fault.node, to_string(fault.type)}, fault.duration,
+                      [&node] { node.set_fragment_filter(nullptr); });
   } else if (fault.type >= DeviceFaultType::kLostStoreReplies) {
     store_request_faults_.add_fault(node, fault);
   } else {

@@ -61,7 +61,9 @@ void SimulatedNode::start_process() {
          .use_ingest_threads = false,
          .catalog = {.database_path = catalog_file_.get_path(),
                      .recent_count = context_.settings.recent_status_count.value_or(kRecentStatusCount)},
-         .filter_served_fragment = [this](Fragment& fragment) { return !filter_served_fragment_ || filter_served_fragment_(fragment); }});
+         .filter_served_fragment = [this](Fragment& fragment) {
+           return !filter_served_fragment_ || filter_served_fragment_(fragment);
+         }});
   } catch (const Error&) {
     stop_process();
     throw;

@@ -25,8 +25,8 @@ enum class DeviceFaultType {
 };
 inline constexpr auto kDeviceFaultNames = std::to_array<std::string_view>(
     {"power_loss", "failed_sync", "failed_operation", "full_disk", "slow_disk", "bit_flip",
-     "one_way_partition", "lost_block", "lying_holder", "store_outage", "slow_store", "lost_store_replies", "store_stall",
-     "store_crash"});
+     "one_way_partition", "lost_block", "lying_holder", "store_outage", "slow_store", "lost_store_replies",
+     "store_stall", "store_crash"});
 
 struct DeviceFault {
   DeviceFaultType type = DeviceFaultType::kPowerLoss;

@@ -14,14 +14,16 @@ constexpr std::size_t kExaminedPullCount = 32;
 
 }  // namespace
 
-StandbyKeeper::StandbyState StandbyKeeper::read_state(const std::string& node_name, const StandbyStream& standby) const {
+StandbyKeeper::StandbyState StandbyKeeper::read_state(const std::string& node_name,
+                                                      const StandbyStream& standby) const {
   const StandbyRule& rule = rules_.get_rules().at(standby);
-  StandbyState state{
-      files_.find_newest_push({rule.source_node_name, Direction::kPush, rule.source_stream}),
-      catalog_
-          .list_statuses(
-              {.node_name = node_name, .direction = Direction::kPull, .stream = standby.stream, .limit = kExaminedPullCount})
-          .statuses};
+  StandbyState state{files_.find_newest_push({rule.source_node_name, Direction::kPush, rule.source_stream}),
+                     catalog_
+                         .list_statuses({.node_name = node_name,
+                                         .direction = Direction::kPull,
+                                         .stream = standby.stream,
+                                         .limit = kExaminedPullCount})
+                         .statuses};
   if (state.newest_push && state.newest_push->is_deleted) state.newest_push.reset();
   std::erase_if(state.pulls, [](const TransferStatus& pull) { return pull.kept_file_count == 0; });
   return state;
@@ -72,12 +74,14 @@ void StandbyKeeper::update_standby(const StandbyStream& standby, const StandbySt
   if (!state.newest_push) return;
   const std::string object = format_file_key(*state.newest_push);
   const auto ignore_status = [](const TransferStatus&) {};
-  const auto log_error = [](const Error& error) { spdlog::warn("event=standby_delayed error=\"{}\"", error.what()); };
+  const auto log_error = [](const Error& error) {
+    spdlog::warn("event=standby_delayed error=\"{}\"", error.what());
+  };
   for (const TransferStatus& pull : state.pulls) {
     if (pull.name == object) {
-      const bool may_repeat =
-          pull.reason.code == ReasonCode::kLostWithDisk ||
-          (pull.state == TransferState::kRefused && context_.get_wall_time() - *pull.final_time > kRefusalRetryInterval);
+      const bool may_repeat = pull.reason.code == ReasonCode::kLostWithDisk ||
+                              (pull.state == TransferState::kRefused &&
+                               context_.get_wall_time() - *pull.final_time > kRefusalRetryInterval);
       if (!may_repeat) return;
     } else if (!is_final(pull.state) && pull.reason.code != ReasonCode::kAbandonmentRequested) {
       if (pull.custody_bytes > 0 && pull.state != TransferState::kFailed) return;
@@ -85,14 +89,15 @@ void StandbyKeeper::update_standby(const StandbyStream& standby, const StandbySt
     }
   }
   const StandbyRule& rule = rules_.get_rules().at(standby);
-  gateway_.submit_pull(standby.node,
-                       {.stream = standby.stream,
-                        .name = object,
-                        .priority = rule.priority,
-                        .idempotency_key = fmt::format("standby-{}-{}", to_string(state.newest_push->id), standby.stream),
-                        .token_name = rule.token_name,
-                        .kept_file_count = rule.kept_count},
-                       ignore_status, log_error);
+  gateway_.submit_pull(
+      standby.node,
+      {.stream = standby.stream,
+       .name = object,
+       .priority = rule.priority,
+       .idempotency_key = fmt::format("standby-{}-{}", to_string(state.newest_push->id), standby.stream),
+       .token_name = rule.token_name,
+       .kept_file_count = rule.kept_count},
+      ignore_status, log_error);
 } catch (const Error& error) {  // The next review tries again.
   spdlog::warn("event=standby_delayed error=\"{}\"", error.what());
 }

@@ -33,7 +33,8 @@ class StandbyRules {
 
   // Both block and throw Error.
   void read_new_records();
-  void change_rule(const StandbyStream& standby, const std::optional<StandbyRule>& rule);  // nullopt removes it.
+  void change_rule(const StandbyStream& standby,
+                   const std::optional<StandbyRule>& rule);  // nullopt removes it.
 
   const std::map<StandbyStream, StandbyRule>& get_rules() const { return rules_; }
 

@@ -47,7 +47,7 @@ class BaseCache final : private StorageCache {
 
   // In base_cache_pulls.cpp.
   std::vector<PulledBase> list_unconfirmed_pulls() const;
-  std::vector<std::pair<HeldBase, Path>> list_held_copies() const;  // As the bases of pulls.
+  std::vector<std::pair<HeldBase, Path>> list_held_copies() const;       // As the bases of pulls.
   std::optional<Path> find_copy_path(const Sha256Digest& sha256) const;  // Also of a pending push.
 
  private:

@@ -30,7 +30,8 @@ ReadWindow& ContentFetcher::get_window(const NeighborDirectory::Member& member) 
   const std::vector<LinkStatus>& crosslinks = agent_.relays.get_status().crosslinks;
   const auto first_hop = std::ranges::find(crosslinks, member.hops.front(), &LinkStatus::peer);
   const LinkStatus link = first_hop == crosslinks.end() ? LinkStatus() : *first_hop;
-  window.set_route(member.hops.size(), std::max(link.expected_send_rate, link.receive_rate), link.round_trip_time);
+  window.set_route(member.hops.size(), std::max(link.expected_send_rate, link.receive_rate),
+                   link.round_trip_time);
   return window;
 }
 
@@ -58,12 +59,15 @@ bool ContentFetcher::is_usable(const Fetch& fetch, NodeId holder) const {
          (window == windows_.end() || !window->second.is_backing_off(context_.get_time()));
 }
 
-bool ContentFetcher::is_worth_waiting_for(const CustodyEntry& entry, NodeId holder, std::uint64_t size_bytes) {
+bool ContentFetcher::is_worth_waiting_for(const CustodyEntry& entry, NodeId holder,
+                                          std::uint64_t size_bytes) {
   const Fetch& fetch = fetches_.at(entry.id);
   if (!is_usable(fetch, holder) || fetch.copy.refusing_nodes.contains(holder)) return false;
-  const double missing_bytes = (entry.get_payload_range() - agent_.ledger.get_held_ranges(entry)).count_bytes();
+  const double missing_bytes =
+      (entry.get_payload_range() - agent_.ledger.get_held_ranges(entry)).count_bytes();
   return size_bytes * estimate_planned_rate(context_, context_.self, Direction::kPull).to_mbps() <=
-         kToleratedSlowdown * missing_bytes * get_window(directory_.get_members().at(holder)).estimate_rate().to_mbps();
+         kToleratedSlowdown * missing_bytes *
+             get_window(directory_.get_members().at(holder)).estimate_rate().to_mbps();
 }
 
 std::vector<ContentFetcher::Listing> ContentFetcher::list_holders(const CustodyEntry& entry, Fetch& fetch,
@@ -81,9 +85,10 @@ std::vector<ContentFetcher::Listing> ContentFetcher::list_holders(const CustodyE
 
 // The file needs no decoding and no base, but it makes the stored part of the payload useless.
 Encoding ContentFetcher::select_encoding(const CustodyEntry& entry, Fetch& fetch) const {
-  IntervalSet missing_ranges =
-      Range{0, fetch.copy.descriptor.size_bytes} - context_.store.get_durable_ranges(fetch.copy.descriptor.id);
-  for (const Listing& holder : list_holders(entry, fetch, Encoding::kFile)) missing_ranges -= holder.state->file_ranges;
+  IntervalSet missing_ranges = Range{0, fetch.copy.descriptor.size_bytes} -
+                               context_.store.get_durable_ranges(fetch.copy.descriptor.id);
+  for (const Listing& holder : list_holders(entry, fetch, Encoding::kFile))
+    missing_ranges -= holder.state->file_ranges;
   if (fetch.has_copy_failed || !missing_ranges.empty()) return Encoding::kPayload;
   if (!fetch.copy.stored_ranges.empty() || !fetch.copy.pending_ranges.empty()) return Encoding::kFile;
   const IntervalSet& held_ranges = agent_.ledger.get_held_ranges(entry);
@@ -91,8 +96,9 @@ Encoding ContentFetcher::select_encoding(const CustodyEntry& entry, Fetch& fetch
   missing_ranges = entry.get_payload_range() - held_ranges - entry.receiving;
   for (const Listing& holder : list_holders(entry, fetch, Encoding::kPayload))
     missing_ranges -= holder.state->payload_ranges;
-  return missing_ranges.empty() || held_ranges.count_bytes() > agent_.storage.get_free_bytes() ? Encoding::kPayload
-                                                                                               : Encoding::kFile;
+  return missing_ranges.empty() || held_ranges.count_bytes() > agent_.storage.get_free_bytes()
+             ? Encoding::kPayload
+             : Encoding::kFile;
 }
 
 // A node on the route that pulls the file too will soon have the ranges. If each node reads from the next,
@@ -119,8 +125,9 @@ IntervalSet ContentFetcher::update_pull(CustodyEntry& entry, const Manifest* tic
   const IntervalSet& copied_ranges = context_.store.get_durable_ranges(fetch.copy.descriptor.id);
   const std::uint64_t uncopied_bytes = fetch.copy.descriptor.size_bytes - copied_ranges.count_bytes();
   if (uncopied_bytes == 0) {
-    fetch.is_copy_submitted = fetch.is_copy_submitted || inbox_.publish_copy(entry, fetch.copy.descriptor.id,
-                                                                             describe_plain_file(*entry.manifest->content));
+    fetch.is_copy_submitted =
+        fetch.is_copy_submitted ||
+        inbox_.publish_copy(entry, fetch.copy.descriptor.id, describe_plain_file(*entry.manifest->content));
     return entry.get_payload_range();
   }
   const Encoding encoding = select_encoding(entry, fetch);
@@ -130,9 +137,10 @@ IntervalSet ContentFetcher::update_pull(CustodyEntry& entry, const Manifest* tic
     discard_copy(entry, fetch);
   const std::vector<Listing> holders = list_holders(entry, fetch, encoding);
   if (ticket != nullptr) request_ranges(entry, *ticket, encoding, holders);
-  const std::uint64_t size_bytes = encoding == Encoding::kFile
-                                       ? uncopied_bytes
-                                       : entry.descriptor->size_bytes - agent_.ledger.get_held_ranges(entry).count_bytes();
+  const std::uint64_t size_bytes =
+      encoding == Encoding::kFile
+          ? uncopied_bytes
+          : entry.descriptor->size_bytes - agent_.ledger.get_held_ranges(entry).count_bytes();
   IntervalSet supplied_ranges;
   for (const Listing& holder : holders) {
     if (!is_worth_waiting_for(entry, holder.member->node, size_bytes)) continue;
@@ -151,9 +159,9 @@ void ContentFetcher::request_ranges(const CustodyEntry& entry, const Manifest& t
   if (encoding == Encoding::kPayload) missing_ranges -= entry.receiving;
   bool is_waiting = false;
   for (const Listing& holder : holders) {
-    IntervalSet ranges =
-        convert_to_ranges(convert_to_segments(missing_ranges & holder.state->get_ranges(encoding), target.descriptor),
-                          target.descriptor);
+    IntervalSet ranges = convert_to_ranges(
+        convert_to_segments(missing_ranges & holder.state->get_ranges(encoding), target.descriptor),
+        target.descriptor);
     if (ranges.empty()) continue;
     if (!fetch.skips_intermediates && has_intermediate(holder, fetch)) {
       is_waiting = true;
@@ -167,7 +175,8 @@ void ContentFetcher::request_ranges(const CustodyEntry& entry, const Manifest& t
     while (!ranges.empty() && request.reads.size() < kMaximumReadsPerRequest) {
       const std::uint64_t read_bytes = window.compute_read_bytes(target.descriptor.segment_bytes);
       if (read_bytes == 0) break;
-      const Range range{ranges.front().begin, std::min(ranges.front().end, ranges.front().begin + read_bytes)};
+      const Range range{ranges.front().begin,
+                        std::min(ranges.front().end, ranges.front().begin + read_bytes)};
       if (!last_read_number_) last_read_number_ = context_.random.draw_value<std::uint64_t>() / 2;
       window.add_read(++*last_read_number_, {entry.id, encoding, range, now});
       request.reads.push_back({*last_read_number_, range.begin, range.size()});
@@ -245,7 +254,8 @@ void ContentFetcher::handle_write_outcome(NodeId holder, const ReadWindow::Read&
   target.supplied_bytes[holder] += read.range.size();
   context_.counters.neighbor_received_bytes += read.range.size();
   entry->activity_time = context_.get_time();
-  if (read.encoding == Encoding::kFile) return space_.set_copied_bytes(*entry, target.stored_ranges.count_bytes());
+  if (read.encoding == Encoding::kFile)
+    return space_.set_copied_bytes(*entry, target.stored_ranges.count_bytes());
   entry->neighbor_bytes[holder] += read.range.size();
   if (context_.get_time() - fetch.save_time < kSupplierSaveInterval) return;
   fetch.save_time = context_.get_time();
@@ -281,7 +291,8 @@ void ContentFetcher::reject_data(CustodyEntry& entry, Fetch& fetch, Encoding enc
 
 void ContentFetcher::discard_copy(const CustodyEntry& entry, Fetch& fetch) {
   if (fetch.copy.stored_ranges.empty() && fetch.copy.pending_ranges.empty() && !fetch.has_copy_failed) return;
-  if (context_.store.open_reader(fetch.copy.descriptor.id)) context_.store.remove_payload(fetch.copy.descriptor.id);
+  if (context_.store.open_reader(fetch.copy.descriptor.id))
+    context_.store.remove_payload(fetch.copy.descriptor.id);
   fetch.copy = {.descriptor = fetch.copy.descriptor, .refusing_nodes = fetch.copy.refusing_nodes};
   fetch.is_copy_submitted = false;
   space_.set_copied_bytes(entry, 0);
@@ -289,7 +300,8 @@ void ContentFetcher::discard_copy(const CustodyEntry& entry, Fetch& fetch) {
 
 void ContentFetcher::record_suppliers(CustodyEntry& entry) {
   const auto fetch = fetches_.find(entry.id);
-  if (fetch != fetches_.end() && fetch->second.is_copy_submitted) entry.neighbor_bytes = fetch->second.copy.supplied_bytes;
+  if (fetch != fetches_.end() && fetch->second.is_copy_submitted)
+    entry.neighbor_bytes = fetch->second.copy.supplied_bytes;
 }
 
 void ContentFetcher::remove_pull(const TransferId& id) {
@@ -302,8 +314,9 @@ bool ContentFetcher::has_data(const TransferId& id) const {
   const auto entry = fetches_.find(id);
   if (entry == fetches_.end()) return false;
   const Fetch& fetch = entry->second;
-  return !fetch.excluded_nodes.empty() || !(fetch.payload.stored_ranges.empty() && fetch.payload.pending_ranges.empty() &&
-                                            fetch.copy.stored_ranges.empty() && fetch.copy.pending_ranges.empty());
+  return !fetch.excluded_nodes.empty() ||
+         !(fetch.payload.stored_ranges.empty() && fetch.payload.pending_ranges.empty() &&
+           fetch.copy.stored_ranges.empty() && fetch.copy.pending_ranges.empty());
 }
 
 std::uint64_t ContentFetcher::get_largest_window_bytes() const {
@@ -321,10 +334,12 @@ std::optional<Reason> ContentFetcher::describe_pull(const CustodyEntry& entry, T
   if (!copy.stored_ranges.empty()) {
     status.neighbor_bytes = copy.supplied_bytes;
     const auto copied_share = __uint128_t{entry.descriptor->size_bytes} * copy.stored_ranges.count_bytes();
-    status.custody_bytes = std::max<std::uint64_t>(status.custody_bytes, copied_share / copy.descriptor.size_bytes);
+    status.custody_bytes =
+        std::max<std::uint64_t>(status.custody_bytes, copied_share / copy.descriptor.size_bytes);
   }
   if (fetch.payload.pending_ranges.empty() && copy.pending_ranges.empty()) return std::nullopt;
-  const auto duration = compute_transmission_time(uncopied_bytes, windows_.at(fetch.last_holder).estimate_rate());
+  const auto duration =
+      compute_transmission_time(uncopied_bytes, windows_.at(fetch.last_holder).estimate_rate());
   if (!copy.pending_ranges.empty() && duration && !status.blocking_predecessor)
     status.eta = context_.get_wall_time() + *duration;
   return Reason{ReasonCode::kReceiving, "receiving from " + context_.get_name(fetch.last_holder)};

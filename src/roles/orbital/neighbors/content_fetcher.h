@@ -78,7 +78,8 @@ class ContentFetcher {
   const std::function<void()> schedule_update_;
   std::map<TransferId, Fetch> fetches_;
   std::map<NodeId, ReadWindow> windows_;
-  std::optional<std::uint64_t> last_read_number_;  // It starts at a random value, unlike an earlier process's.
+  std::optional<std::uint64_t>
+      last_read_number_;  // It starts at a random value, unlike an earlier process's.
 };
 
 }  // namespace obt

@@ -25,9 +25,9 @@ std::optional<NeighborMessage> compose_reply(ServedRead& served, const FragmentF
   try {
     Fragment fragment = served.source->read_fragment(served.read.get_range());
     if (filter_fragment && !filter_fragment(fragment)) return std::nullopt;
-    return NeighborMessage{ReadReply{reply.number, ReadOutcome::kData, fragment.begin_state, fragment.end_state,
-                      std::move(fragment.inner_states)},
-            fragment.data};
+    return NeighborMessage{ReadReply{reply.number, ReadOutcome::kData, fragment.begin_state,
+                                     fragment.end_state, std::move(fragment.inner_states)},
+                           fragment.data};
   } catch (const Error& error) {
     served.error = error;
     if (served.source->computes_states && error.get_code() == ErrorCode::kMalformedData)
@@ -57,9 +57,11 @@ bool ContentServer::verify_ticket(NodeId node, const Manifest& ticket) {
 
 ContentServer::SharedSource ContentServer::select_source(Client& client, const ReadRequest& request) {
   const Content& content = *request.ticket.content;
-  if (request.encoding == Encoding::kFile && client.file_source && client.file_source->sha256 == content.sha256)
+  if (request.encoding == Encoding::kFile && client.file_source &&
+      client.file_source->sha256 == content.sha256)
     return client.file_source;
-  std::optional<LocalContents::Source> source = contents_.open_source(content, request.encoding, request.payload_tag);
+  std::optional<LocalContents::Source> source =
+      contents_.open_source(content, request.encoding, request.payload_tag);
   if (!source) return nullptr;
   SharedSource shared_source = std::make_shared<LocalContents::Source>(*std::move(source));
   if (shared_source->computes_states) client.file_source = shared_source;
@@ -78,7 +80,8 @@ void ContentServer::handle_request(const std::vector<NodeId>& hops, const ReadRe
     const bool is_valid = source && read.size_bytes <= kMaximumReadBytes &&
                           is_valid_fragment_range(source->descriptor, read.get_range()) &&
                           source->ranges.contains_range(read.get_range());
-    PendingRead& pending = client.reads.emplace_back(PendingRead{read, is_valid ? source : nullptr, context_.get_time()});
+    PendingRead& pending =
+        client.reads.emplace_back(PendingRead{read, is_valid ? source : nullptr, context_.get_time()});
     // Short and refused reads count as a segment, which bounds their number.
     if (!is_valid) pending.read.size_bytes = 0;
     client.pending_bytes += pending.read.size_bytes + kMinimumSegmentBytes;
@@ -90,7 +93,8 @@ void ContentServer::start_reads(NodeId node) {
   Client& client = clients_.at(node);
   if (client.is_reading) return;
   const auto batch = std::make_shared<std::vector<ServedRead>>();
-  for (std::uint64_t batch_bytes = 0; !client.reads.empty() && batch_bytes < kReadBatchBytes; client.reads.pop_front()) {
+  for (std::uint64_t batch_bytes = 0; !client.reads.empty() && batch_bytes < kReadBatchBytes;
+       client.reads.pop_front()) {
     const auto& [read, source, arrival_time] = client.reads.front();
     client.pending_bytes -= read.size_bytes + kMinimumSegmentBytes;
     if (context_.get_time() - arrival_time > kPendingReadLifetime) continue;
@@ -104,7 +108,8 @@ void ContentServer::start_reads(NodeId node) {
       [this, batch, node] {
         for (ServedRead& served : *batch) {
           if (const std::optional<NeighborMessage> reply = compose_reply(served, filter_fragment_))
-            served.message = encrypt_neighbor_message(context_.keys, context_.self, node, served.salt, *reply);
+            served.message =
+                encrypt_neighbor_message(context_.keys, context_.self, node, served.salt, *reply);
         }
       },
       [this, batch, node](const std::optional<Error>&) {

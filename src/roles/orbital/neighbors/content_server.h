@@ -13,7 +13,8 @@ bool is_valid_ticket(const Manifest& ticket, NodeId node, const ClusterConfig& c
 
 class ContentServer {
  public:
-  ContentServer(NodeContext& context, LinkLayer& link, LocalContents& contents, FragmentFilter filter_fragment)
+  ContentServer(NodeContext& context, LinkLayer& link, LocalContents& contents,
+                FragmentFilter filter_fragment)
       : context_(context), link_(link), contents_(contents), filter_fragment_(std::move(filter_fragment)) {}
 
   // `hops` ends with the node that has encrypted the request.
@@ -34,7 +35,7 @@ class ContentServer {
     std::uint64_t pending_bytes = 0;
     bool is_reading = false;
     std::optional<Manifest> verified_ticket;  // The last one.
-    SharedSource file_source;  // The last one that computes states.
+    SharedSource file_source;                 // The last one that computes states.
     MonotonicTime activity_time;
   };
 

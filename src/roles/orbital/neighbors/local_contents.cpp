@@ -108,7 +108,8 @@ std::optional<Path> LocalContents::find_file(const Sha256Digest& sha256) const {
 const CustodyEntry* LocalContents::find_push(const Sha256Digest& sha256) const {
   const auto id = push_ids_.find(sha256);
   const CustodyEntry* entry = id == push_ids_.end() ? nullptr : ledger_.find_entry(id->second);
-  if (entry == nullptr || entry->get_payload_range().empty() || !ledger_.has_whole_payload(*entry)) return nullptr;
+  if (entry == nullptr || entry->get_payload_range().empty() || !ledger_.has_whole_payload(*entry))
+    return nullptr;
   const Content& content = *entry->manifest->content;
   const bool has_base = !content.base || bases_.find_copy_path(content.base->sha256);
   return has_base && content.compression != Compression::kZstd ? entry : nullptr;
@@ -117,9 +118,11 @@ const CustodyEntry* LocalContents::find_push(const Sha256Digest& sha256) const {
 std::shared_ptr<ObjectFragmentReader> LocalContents::open_file_reader(const Content& file) const {
   if (excluded_files_.contains(file.sha256)) return nullptr;
   if (const std::optional<Path> path = find_file(file.sha256)) {
-    const ObjectDescriptor object{path->lexically_normal().lexically_relative(data_directory_.lexically_normal()),
-                                  file.sha256, file.is_directory};
-    const auto read_range = [&file_system = file_system_, store = data_store_, path, object](Range range, const ByteSink& sink) {
+    const ObjectDescriptor object{
+        path->lexically_normal().lexically_relative(data_directory_.lexically_normal()), file.sha256,
+        file.is_directory};
+    const auto read_range = [&file_system = file_system_, store = data_store_, path, object](
+                                Range range, const ByteSink& sink) {
       if (file_system.get_status(*path).value_or(FileStatus()).is_special)
         throw Error(ErrorCode::kNotFound, "{} is a link or a special file", path->string());
       store->read_object_range(object, range, sink);
@@ -129,17 +132,20 @@ std::shared_ptr<ObjectFragmentReader> LocalContents::open_file_reader(const Cont
   const CustodyEntry* push = find_push(file.sha256);
   if (push == nullptr) return nullptr;
   const Content& content = *push->manifest->content;
-  const auto open_source = [&file_system = file_system_, content, payload = context_.store.open_reader(push->id),
-                            base_path = content.base ? bases_.find_copy_path(content.base->sha256) : std::nullopt] {
-    DecodingSources sources{content.payload_bytes, create_payload_range_reader(payload, content.payload_bytes)};
-    if (content.compression == Compression::kNone)
-      return create_range_source(sources.read_payload, content.payload_bytes, /*read_ahead_count=*/0);
-    if (base_path) {
-      sources.base_bytes = content.base->size_bytes;
-      sources.read_base = create_range_reader(file_system.open_file(*base_path, OpenMode::kRead, CacheMode::kBuffered));
-    }
-    return create_decoding_source(content.verbatim_bytes, sources);
-  };
+  const auto open_source =
+      [&file_system = file_system_, content, payload = context_.store.open_reader(push->id),
+       base_path = content.base ? bases_.find_copy_path(content.base->sha256) : std::nullopt] {
+        DecodingSources sources{content.payload_bytes,
+                                create_payload_range_reader(payload, content.payload_bytes)};
+        if (content.compression == Compression::kNone)
+          return create_range_source(sources.read_payload, content.payload_bytes, /*read_ahead_count=*/0);
+        if (base_path) {
+          sources.base_bytes = content.base->size_bytes;
+          sources.read_base =
+              create_range_reader(file_system.open_file(*base_path, OpenMode::kRead, CacheMode::kBuffered));
+        }
+        return create_decoding_source(content.verbatim_bytes, sources);
+      };
   return std::make_shared<ObjectFragmentReader>(create_decoding_range_source(open_source),
                                                 "push " + to_string(push->id), file);
 }
@@ -154,7 +160,9 @@ void LocalContents::add_held_ranges(ContentState& state) {
       state.payload_bytes = source.descriptor.size_bytes;
     }
   }
-  if (!excluded_files_.contains(state.sha256) && (find_file(state.sha256) || find_push(state.sha256) != nullptr)) state.file_ranges = Range{0, kMaximumPayloadBytes};
+  if (!excluded_files_.contains(state.sha256) &&
+      (find_file(state.sha256) || find_push(state.sha256) != nullptr))
+    state.file_ranges = Range{0, kMaximumPayloadBytes};
 }
 
 std::optional<LocalContents::Source> LocalContents::open_source(const Content& content, Encoding encoding,

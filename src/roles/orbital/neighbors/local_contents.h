@@ -54,7 +54,7 @@ class LocalContents {
   const std::shared_ptr<ObjectStore> data_store_;
   std::map<Sha256Digest, TransferId> pull_ids_;
   std::map<Sha256Digest, StoredPull> retained_pulls_;
-  std::map<Sha256Digest, TransferId> push_ids_;  // Some may have ended.
+  std::map<Sha256Digest, TransferId> push_ids_;           // Some may have ended.
   std::map<Sha256Digest, MonotonicTime> excluded_files_;  // With the time until which that lasts.
   Timer expiry_timer_{context_.loop, [this] { remove_expired_entries(); }};
 };

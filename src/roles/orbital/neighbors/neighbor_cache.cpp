@@ -8,10 +8,10 @@
 namespace obt {
 namespace {
 
-constexpr std::size_t kAnnouncedPullCount = 48;       // Of those that lack data.
-constexpr std::size_t kMaximumContentCount = 160;     // In an announcement.
+constexpr std::size_t kAnnouncedPullCount = 48;    // Of those that lack data.
+constexpr std::size_t kMaximumContentCount = 160;  // In an announcement.
 constexpr Duration kMinimumCacheUpdateInterval = 10ms;
-constexpr Duration kCacheRefreshInterval = 100ms;     // For timeouts.
+constexpr Duration kCacheRefreshInterval = 100ms;  // For timeouts.
 constexpr Duration kMinimumAnnouncementInterval = 100ms;
 constexpr std::uint64_t kCrosslinkBytesPerAnnouncedByte = 20;  // All announcements take 5% at most.
 constexpr Duration kDiscoveryMargin = 60ms;
@@ -27,7 +27,8 @@ PassClaim describe_claim(const CustodyEntry& entry) {
 }  // namespace
 
 NeighborCache::NeighborCache(CustodyAgent& agent, FileSystem& file_system, const ReplyTable& replies,
-                             StatusPublisher& statuses, Inbox& inbox, InboxSpace& space, const BaseCache& bases, FragmentFilter filter_served_fragment)
+                             StatusPublisher& statuses, Inbox& inbox, InboxSpace& space,
+                             const BaseCache& bases, FragmentFilter filter_served_fragment)
     : agent_(agent),
       context_(agent.context),
       replies_(replies),
@@ -109,15 +110,17 @@ std::optional<Reason> NeighborCache::describe_pull(const CustodyEntry& entry, Tr
   const auto pull = pulls_.find(entry.id);
   if (pull == pulls_.end() || !pull->second.is_deferred) return std::nullopt;
   if (pull->second.fetcher != kNoNode) {
-    return Reason{ReasonCode::kWaitingForNeighbor,
-                  fmt::format("waiting for {}, which fetches the same file", context_.get_name(pull->second.fetcher))};
+    return Reason{ReasonCode::kWaitingForNeighbor, fmt::format("waiting for {}, which fetches the same file",
+                                                               context_.get_name(pull->second.fetcher))};
   }
   if (pull->second.needs_ticket)
     return Reason{ReasonCode::kWaitingForReply, "waiting for the archive's ticket, to show it to a neighbor"};
   return Reason{ReasonCode::kWaitingForNeighbor, "waiting for the neighbors that may have the file"};
 }
 
-void NeighborCache::schedule_update() { update_timer_.arm_at(std::max(context_.get_time(), next_update_time_)); }
+void NeighborCache::schedule_update() {
+  update_timer_.arm_at(std::max(context_.get_time(), next_update_time_));
+}
 
 // Returns them in send order, and forgets the others.
 std::vector<CustodyEntry*> NeighborCache::list_tracked_pulls() {
@@ -169,9 +172,11 @@ void NeighborCache::update_state() {
     Pull& pull = pulls_[entry->id];
     const Pull previous = pull;
     update_pull(*entry, pull, stream_fetchers);
-    has_changed |= std::tie(pull.is_deferred, pull.needs_ticket) != std::tie(previous.is_deferred, previous.needs_ticket) ||
+    has_changed |= std::tie(pull.is_deferred, pull.needs_ticket) !=
+                       std::tie(previous.is_deferred, previous.needs_ticket) ||
                    (!pull.is_deferred && pull.deferred_ranges != previous.deferred_ranges);
-    if (fetcher_.has_data(entry->id) || pull.is_deferred != previous.is_deferred || pull.fetcher != previous.fetcher)
+    if (fetcher_.has_data(entry->id) || pull.is_deferred != previous.is_deferred ||
+        pull.fetcher != previous.fetcher)
       statuses_.schedule_update(entry->id);
     // Other streams can use the uplink meanwhile.
     if (pull.is_deferred && deferred_streams_.insert(entry->manifest->stream).second && pull.is_shared)
@@ -191,7 +196,8 @@ void NeighborCache::update_pull(CustodyEntry& entry, Pull& pull, StreamFetchers&
   if (is_shared) miss_count_ = 0;
   pull.is_shared |= is_shared;
   const Manifest* ticket = replies_.find_reply(entry.id);
-  if (ticket != nullptr && (!ticket->content || ticket->content->sha256 != request.content->sha256)) ticket = nullptr;
+  if (ticket != nullptr && (!ticket->content || ticket->content->sha256 != request.content->sha256))
+    ticket = nullptr;
   const IntervalSet missing_ranges = entry.get_payload_range() - agent_.ledger.get_held_ranges(entry);
   pull.needs_ticket = is_shared && ticket == nullptr && !missing_ranges.empty();
   if (pull.needs_ticket && !pull.ticket_wait_start) pull.ticket_wait_start = directory_.get_contact_time();
@@ -200,8 +206,9 @@ void NeighborCache::update_pull(CustodyEntry& entry, Pull& pull, StreamFetchers&
   const bool is_supplied = !missing_ranges.empty() && (missing_ranges - supplied_ranges).empty();
 
   // A station that reaches no gateway may have the data and no ticket. A deadline counts only on the uplink.
-  const bool may_wait = is_due && !missing_ranges.empty() && !describe_claim(entry).is_admitted &&
-                        !(pull.needs_ticket && directory_.get_contact_time() - *pull.ticket_wait_start > kUplinkStallTimeout);
+  const bool may_wait =
+      is_due && !missing_ranges.empty() && !describe_claim(entry).is_admitted &&
+      !(pull.needs_ticket && directory_.get_contact_time() - *pull.ticket_wait_start > kUplinkStallTimeout);
   const auto stream_fetcher = stream_fetchers.find(request.stream);
   const bool has_waiting_predecessor = stream_fetcher != stream_fetchers.end();
   pull.fetcher = may_wait && !is_supplied
@@ -209,12 +216,15 @@ void NeighborCache::update_pull(CustodyEntry& entry, Pull& pull, StreamFetchers&
                      : kNoNode;
   if (pull.fetcher != kNoNode) stream_fetchers[request.stream] = pull.fetcher;
   // A whole payload is claimed until its file is visible, unless that depends on another node.
-  pull.is_claimed = is_due && pull.fetcher == kNoNode && !is_supplied && !(missing_ranges.empty() && has_waiting_predecessor);
+  pull.is_claimed = is_due && pull.fetcher == kNoNode && !is_supplied &&
+                    !(missing_ranges.empty() && has_waiting_predecessor);
   const bool is_discovering =
       expects_shared_content() && !request.deadline &&
       context_.get_time() - pull.announcement_time.value_or(context_.get_time()) < compute_discovery_delay();
   pull.is_deferred = may_wait && (is_supplied || pull.fetcher != kNoNode || is_discovering);
-  pull.deferred_ranges = pull.is_deferred ? entry.get_payload_range() : may_wait ? supplied_ranges : IntervalSet();
+  pull.deferred_ranges = pull.is_deferred ? entry.get_payload_range()
+                         : may_wait       ? supplied_ranges
+                                          : IntervalSet();
 }
 
 // A stream that waits for a neighbor also leaves the following files to it, which that one has yet to claim.
@@ -248,14 +258,16 @@ NodeId NeighborCache::select_fetcher(const CustodyEntry& entry, NodeId stream_fe
 bool NeighborCache::is_stalled(const NeighborDirectory::Listing& listing, const Content& content) const {
   const Duration idle_time = directory_.get_contact_time() - listing.member->progress_time;
   if (listing.state->payload_ranges.contains_range({0, listing.state->payload_bytes}))
-    return idle_time > kUplinkStallTimeout + *compute_transmission_time(content.size_bytes, kSlowestPublicationRate);
+    return idle_time >
+           kUplinkStallTimeout + *compute_transmission_time(content.size_bytes, kSlowestPublicationRate);
   return listing.member->announcement.is_stalled || idle_time > kUplinkStallTimeout;
 }
 
 // Until the farthest neighbor has answered an announcement.
 Duration NeighborCache::compute_discovery_delay() const {
   std::size_t hop_count = 0;
-  for (const auto& [node, member] : directory_.get_members()) hop_count = std::max(hop_count, member.hops.size());
+  for (const auto& [node, member] : directory_.get_members())
+    hop_count = std::max(hop_count, member.hops.size());
   Duration round_trip_time{};
   for (const LinkStatus& link : agent_.relays.get_status().crosslinks)
     round_trip_time = std::max(round_trip_time, link.round_trip_time);
@@ -282,7 +294,8 @@ Announcement NeighborCache::compose_announcement(const std::vector<CustodyEntry*
     }
     announcement.contents.push_back(std::move(state));
   }
-  std::vector<std::pair<std::ptrdiff_t, ContentState>> held_contents;  // With the lowest index in a neighbor's order.
+  std::vector<std::pair<std::ptrdiff_t, ContentState>>
+      held_contents;  // With the lowest index in a neighbor's order.
   for (const auto& [sha256, listings] : directory_.get_listings()) {
     std::ptrdiff_t index = PTRDIFF_MAX;
     for (const auto& [member, state] : listings) {
@@ -291,7 +304,8 @@ Announcement NeighborCache::compose_announcement(const std::vector<CustodyEntry*
     if (index == PTRDIFF_MAX || digests.contains(sha256)) continue;
     ContentState state{sha256};
     contents_.add_held_ranges(state);
-    if (!state.payload_ranges.empty() || !state.file_ranges.empty()) held_contents.emplace_back(index, std::move(state));
+    if (!state.payload_ranges.empty() || !state.file_ranges.empty())
+      held_contents.emplace_back(index, std::move(state));
   }
   std::ranges::stable_sort(held_contents, {}, [](const auto& item) { return item.first; });
   for (auto& [index, state] : held_contents | std::views::take(kMaximumContentCount - digests.size()))
@@ -310,10 +324,11 @@ void NeighborCache::send_announcement(const std::vector<CustodyEntry*>& entries)
   for (; bytes.size() > kMaximumAnnouncementBytes; bytes = encode_tagged(announcement))
     announcement.contents.resize(announcement.contents.size() * 3 / 4);
   announcement_interval_ = kMinimumAnnouncementInterval;
-  const std::uint64_t link_bytes = kCrosslinkBytesPerAnnouncedByte * bytes.size() * directory_.get_members().size();
+  const std::uint64_t link_bytes =
+      kCrosslinkBytesPerAnnouncedByte * bytes.size() * directory_.get_members().size();
   for (const LinkStatus& link : agent_.relays.get_status().crosslinks) {
-    announcement_interval_ =
-        std::max(announcement_interval_, compute_transmission_time(link_bytes, link.expected_send_rate).value_or(0s));
+    announcement_interval_ = std::max(
+        announcement_interval_, compute_transmission_time(link_bytes, link.expected_send_rate).value_or(0s));
   }
   next_announcement_time_ = now + announcement_interval_;
   agent_.link->set_announcement(std::move(bytes));

@@ -8,8 +8,9 @@ namespace obt {
 
 class NeighborCache final : private NeighborClient {
  public:
-  NeighborCache(CustodyAgent& agent, FileSystem& file_system, const ReplyTable& replies, StatusPublisher& statuses,
-                Inbox& inbox, InboxSpace& space, const BaseCache& bases, FragmentFilter filter_served_fragment);
+  NeighborCache(CustodyAgent& agent, FileSystem& file_system, const ReplyTable& replies,
+                StatusPublisher& statuses, Inbox& inbox, InboxSpace& space, const BaseCache& bases,
+                FragmentFilter filter_served_fragment);
 
   // For the PullPlanner. `pulls` are the next ones, in send order.
   void set_next_pulls(const std::vector<CustodyEntry*>& pulls);
@@ -62,7 +63,7 @@ class NeighborCache final : private NeighborClient {
   ContentServer server_;
   ContentFetcher fetcher_;
   std::vector<TransferId> next_pull_ids_;
-  std::map<TransferId, Pull> pulls_;         // The next ones, and those with data from neighbors.
+  std::map<TransferId, Pull> pulls_;        // The next ones, and those with data from neighbors.
   std::set<std::string> deferred_streams_;  // Their pulls beyond next_pull_ids_ are deferred too.
   std::uint64_t lookahead_bytes_ = 0;
   std::uint64_t miss_count_ = 0;  // The latest pulls in succession that no neighbor shared.

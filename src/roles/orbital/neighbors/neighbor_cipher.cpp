@@ -33,7 +33,8 @@ Buffer encrypt_neighbor_message(const KeyRing& keys, NodeId sender, NodeId recei
   return bytes;
 }
 
-NeighborMessage decrypt_neighbor_message(const KeyRing& keys, NodeId sender, NodeId receiver, ByteView bytes) {
+NeighborMessage decrypt_neighbor_message(const KeyRing& keys, NodeId sender, NodeId receiver,
+                                         ByteView bytes) {
   if (bytes.size() < sizeof(MessageSalt) + kHeaderSizeBytes + Aes256Gcm::kTagBytes)
     throw Error(ErrorCode::kMalformedData, "a message of size_bytes={} is too short", bytes.size());
   const Buffer output = Buffer::allocate_aligned(bytes.size());

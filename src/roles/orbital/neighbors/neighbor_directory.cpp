@@ -33,7 +33,8 @@ void NeighborDirectory::advance_contact_clock(bool is_in_contact) {
   contact_clock_time_ = is_in_contact ? std::optional(now) : std::nullopt;
 }
 
-const std::map<Sha256Digest, std::vector<NeighborDirectory::Listing>>& NeighborDirectory::get_listings() const {
+const std::map<Sha256Digest, std::vector<NeighborDirectory::Listing>>& NeighborDirectory::get_listings()
+    const {
   if (listings_) return *listings_;
   std::vector<const Member*> members;
   members.reserve(members_.size());
@@ -47,7 +48,8 @@ const std::map<Sha256Digest, std::vector<NeighborDirectory::Listing>>& NeighborD
   return *listings_;
 }
 
-std::span<const NeighborDirectory::Listing> NeighborDirectory::list_neighbors(const Sha256Digest& sha256) const {
+std::span<const NeighborDirectory::Listing> NeighborDirectory::list_neighbors(
+    const Sha256Digest& sha256) const {
   const auto listings = get_listings().find(sha256);
   return listings == get_listings().end() ? std::span<const Listing>() : listings->second;
 }

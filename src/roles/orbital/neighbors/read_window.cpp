@@ -22,7 +22,8 @@ constexpr Duration kMaximumBackoff = 60s;
 void ReadWindow::set_route(std::size_t hop_count, BitRate rate, Duration round_trip_time) {
   hop_count_ = hop_count;
   first_hop_rate_ = rate;
-  target_latency_ = kBaseTargetLatency + kTargetRoundTripsPerHop * static_cast<int>(hop_count) * round_trip_time;
+  target_latency_ =
+      kBaseTargetLatency + kTargetRoundTripsPerHop * static_cast<int>(hop_count) * round_trip_time;
   if (window_bytes_ == 0) {
     window_bytes_ = std::clamp(compute_capacity_bytes(rate, kInitialWindowDuration), kMinimumReadWindowBytes,
                                kMaximumReadWindowBytes);
@@ -53,7 +54,8 @@ std::optional<ReadWindow::Read> ReadWindow::take_answered_read(std::uint64_t num
     window_bytes_ -= std::min(read.range.size() / 3, window_bytes_ - kMinimumReadWindowBytes);
   } else if (2 * outstanding_bytes_ >= window_bytes_) {
     const bool is_near_limit = has_found_limit_ && 2 * latency > target_latency_;
-    window_bytes_ = std::min(window_bytes_ + read.range.size() / (is_near_limit ? 4 : 1), kMaximumReadWindowBytes);
+    window_bytes_ =
+        std::min(window_bytes_ + read.range.size() / (is_near_limit ? 4 : 1), kMaximumReadWindowBytes);
   }
   outstanding_bytes_ -= read.range.size();
   return read;

@@ -37,7 +37,7 @@ class ReadWindow {
   std::size_t hop_count_ = 1;
   BitRate first_hop_rate_;
   Duration target_latency_{};
-  Duration latency_{};          // Smoothed.
+  Duration latency_{};            // Smoothed.
   bool has_found_limit_ = false;  // A read has exceeded target_latency_.
   Duration backoff_{};
   MonotonicTime retry_time_ = MonotonicTime::min();

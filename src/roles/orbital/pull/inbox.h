@@ -55,7 +55,8 @@ class Inbox final : private PublisherClient {
 
   // PullReserver sets it. It returns why a newly admitted pull gets no storage.
   std::function<std::optional<Reason>(const CustodyEntry&)> reserve_admitted_pull;
-  std::function<void(CustodyEntry&)> handle_visible_pull;  // The role sets it. The pull still has its payload.
+  std::function<void(CustodyEntry&)>
+      handle_visible_pull;  // The role sets it. The pull still has its payload.
 
  private:
   void handle_outcome(const PublicationOutcome& outcome) override;

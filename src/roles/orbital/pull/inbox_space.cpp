@@ -171,7 +171,8 @@ void InboxSpace::update_usage(const CustodyEntry& entry) {
     peak_push_bytes_[day] =
         std::max(peak_push_bytes_[day], subtract_saturating(storage_.get_used_bytes(), other_bytes));
   } else if (is_reserved(entry.id)) {
-    const std::uint64_t stored_bytes = (ledger_.get_held_ranges(entry) | entry.receiving).count_bytes() + copied_bytes_.get_bytes(entry.id);
+    const std::uint64_t stored_bytes =
+        (ledger_.get_held_ranges(entry) | entry.receiving).count_bytes() + copied_bytes_.get_bytes(entry.id);
     storage_.set_reservation(entry.id, subtract_saturating(reservations_.get_bytes(entry.id), stored_bytes));
   }
 }

@@ -35,7 +35,7 @@ class InboxSpace {
   const std::map<TransferId, std::uint64_t>& get_decoding_reservations() const {
     return decoding_reservations_.get_parts();
   }
-  bool had_reservation(const CustodyEntry& entry) const;  // Before a restart.
+  bool had_reservation(const CustodyEntry& entry) const;                       // Before a restart.
   void set_copied_bytes(const CustodyEntry& entry, std::uint64_t size_bytes);  // Of its file, from neighbors.
   void cancel_reservation(const TransferId& id);
   bool is_reserved(const TransferId& id) const { return reservations_.get_bytes(id) > 0; }

@@ -10,7 +10,8 @@ namespace obt {
 class PullPlanner {
  public:
   PullPlanner(NodeContext& context, LinkLayer& link, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-              StatusPublisher& statuses, PullQueue& queue, PullReserver& reserver, const InboxSpace& space, NeighborCache& neighbors);
+              StatusPublisher& statuses, PullQueue& queue, PullReserver& reserver, const InboxSpace& space,
+              NeighborCache& neighbors);
 
   bool is_granted(const TransferId& id) const { return !unite_grants(id, kNoNode).empty(); }
   // The next pulls in send order that have ranges which no station has been asked for.

@@ -228,11 +228,12 @@ void CircuitTable::share_links(const PassDemand& own_demand) {
         continue;
       }
       const PassClaim source_claim =
-          claim ? source_claims.try_emplace({request.circuit.source, direction}, *claim).first->second : PassClaim();
-      flows.emplace_back(Rank{!claim, !(is_own_pass && claim && claim->is_admitted),
-                              get_claim_rank(source_claim), request.circuit.source,
-                              request.hop_count, request.number},
-                         direction, circuit);
+          claim ? source_claims.try_emplace({request.circuit.source, direction}, *claim).first->second
+                : PassClaim();
+      flows.emplace_back(
+          Rank{!claim, !(is_own_pass && claim && claim->is_admitted), get_claim_rank(source_claim),
+               request.circuit.source, request.hop_count, request.number},
+          direction, circuit);
     }
     has_ending_claims_ |= circuit->downlink_end_time > loop_.get_time();
   }
