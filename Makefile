@@ -68,7 +68,8 @@ $(OLD_RELEASE)/%:
 	@scripts/install-packages build
 	mkdir -p $(OLD_RELEASE)/source
 	git archive $* | tar --extract --directory $(OLD_RELEASE)/source
-	cmake -S $(OLD_RELEASE)/source -B $(OLD_RELEASE)/build -G Ninja --log-level=WARNING
+	cmake -S $(OLD_RELEASE)/source -B $(OLD_RELEASE)/build -G Ninja --log-level=WARNING \
+	  -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O1 -w"
 	cmake --build $(OLD_RELEASE)/build --parallel $(JOBS) --target obt
 	mv $(OLD_RELEASE)/build/obt $@
 	rm -rf $(OLD_RELEASE)/source $(OLD_RELEASE)/build

@@ -91,3 +91,8 @@ The stations no longer copy to each other, but the job is still far from its lim
 3. **Ownership moves in mid-file.** Most of the late files have data on two gateways. One cause is `gateway_slow`, which compares links and took a congested tunnel for a sick gateway. The new owner receives and stages the file again.
 
 The next run should answer 2 on a small cluster: one gateway and a distributed MinIO, with one part at a time against many.
+
+## A quarter of the fleet
+
+Question for separate machines: which of the gateway's reactions to a slow or failing distributed store waste its capacity? One machine cannot show it, because one MinIO process
+never failed a part. The fleet is 12 x 3 x 3 with 16 store machines, and files of 6 GB.

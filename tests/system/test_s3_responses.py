@@ -84,6 +84,30 @@ def test_upload_that_cannot_be_completed_is_repeated(proxy, cluster, tmp_path):
     assert len(set(paths)) == 2
 
 
+def test_failing_part_is_listed_and_keeps_the_other_parts(proxy, cluster, tmp_path):
+    part_paths = []
+    is_failing = threading.Event()
+    is_failing.set()
+
+    def fail_last_part(request, body):
+        if "/objects/" not in request.path or "partNumber" not in request.path:
+            return None
+        if "partNumber=12&" in request.path and is_failing.is_set():
+            return request.create_response(503, "<Error><Code>RequestTimeout</Code></Error>")
+        part_paths.append(request.path)
+        return None
+
+    proxy.intercept_request = fail_last_part
+    path = write_random_file(tmp_path / "model", 100_000_000)
+    transfer = cluster.run_json("sat-01", "push", path, "--stream", "models")
+    wait_until(lambda: "RequestTimeout" in str(cluster.run_json("archive-1", "status")["problems"]))
+    is_failing.clear()
+    cluster.run_command("archive-1", "wait", transfer["id"], "--timeout", 60)
+    assert len(part_paths) == 12
+    assert cluster.run_json("archive-1", "verify")["verified_count"] == 1
+    assert "RequestTimeout" not in str(cluster.run_json("archive-1", "status")["problems"])
+
+
 def test_creation_of_a_record_is_repeated_after_a_conflict(proxy, cluster, tmp_path):
     publish_file(cluster, tmp_path)
     paths = answer_requests(

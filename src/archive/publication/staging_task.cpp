@@ -31,7 +31,7 @@ void check_sequence_is_free(ObjectStore& store, const Path& key) {
 }  // namespace
 
 StagingTask::StagingTask(PublisherContext& context, const StagingTarget& target, const Manifest& manifest,
-                         StagingSource source, Callback callback)
+                         StagingSource source, Callback callback, RetryCallback retry_callback)
     : context_(context),
       environment_(context.environment),
       object_store_(context.object_store),
@@ -56,6 +56,7 @@ StagingTask::StagingTask(PublisherContext& context, const StagingTarget& target,
       source_(std::move(source)),
       part_bytes_(compute_part_bytes(content_.size_bytes)),
       callback_(std::move(callback)),
+      retry_callback_(std::move(retry_callback)),
       verifier_(content_) {
   if (!std::holds_alternative<Path>(source_)) unverified_ranges_.add_range({0, content_.payload_bytes});
   is_batched_ = !object_store_.is_remote() && std::holds_alternative<TransferId>(source_) &&
@@ -190,18 +191,62 @@ void StagingTask::cancel_task() {
 }
 
 void StagingTask::submit_job(JobKind kind, Phase next_phase, BlockingJob job,
-                             std::function<void()> handle_success, std::uint64_t memory_bytes) {
+                             std::function<void()> handle_success) {
   ++job_count_;
   const auto completion = [this, next_phase, handle_success = std::move(handle_success),
                            self = shared_from_this()](const std::optional<Error>& error) {
-    --job_count_;
     if (!error) handle_success();
-    if (!error_) error_ = error;
-    if (error && phase_ == Phase::kDiagnosis) error_ = Error(ErrorCode::kUnavailable, "{}", error->what());
-    phase_ = next_phase;
-    start_jobs();
+    finish_job(next_phase, error);
   };
-  submit_work(kind, std::move(job), completion, memory_bytes);
+  submit_work(kind, std::move(job), completion);
+}
+
+void StagingTask::finish_job(Phase next_phase, const std::optional<Error>& error) {
+  --job_count_;
+  if (!error_) error_ = error;
+  if (error && phase_ == Phase::kDiagnosis) error_ = Error(ErrorCode::kUnavailable, "{}", error->what());
+  phase_ = next_phase;
+  start_jobs();
+}
+
+void StagingTask::submit_step(const std::shared_ptr<RunningStep>& step) {
+  submit_work(JobKind::kBulk, step->step.job,
+              std::bind_front(&StagingTask::handle_step_result, shared_from_this(), step),
+              step->step.memory_bytes);
+}
+
+// A step that waits for its retry counts as a job, so an outage of the store stops the pipeline.
+void StagingTask::handle_step_result(const std::shared_ptr<RunningStep>& step,
+                                     const std::optional<Error>& error) {
+  EventLoop& loop = environment_.loop;
+  if (error && may_retry_step(*step, *error)) {
+    if (!step->first_failure_time) {
+      step->first_failure_time = loop.get_time();
+      ++retried_step_count_;
+    }
+    retry_callback_(error);
+    loop.schedule_callback(loop.get_time() + step->retry_delay.take_delay(),
+                           [self = shared_from_this(), step, error] {
+                             self->may_retry_step(*step, *error) ? self->submit_step(step)
+                                                                 : self->finish_job(Phase::kParts, error);
+                           });
+    return;
+  }
+  if (!error) step->step.completion();
+  if (!error && step->first_failure_time && --retried_step_count_ == 0 && callback_)
+    retry_callback_(std::nullopt);
+  finish_job(Phase::kParts, error);
+}
+
+// A failed task discards its upload, which may have thousands of parts. So a step is retried for as long as
+// the task's retry would be delayed. See journal/store-overload.md.
+bool StagingTask::may_retry_step(const RunningStep& step, const Error& error) const {
+  if (!callback_ || error_ || !object_store_.is_remote() || error.get_code() != ErrorCode::kUnavailable ||
+      !pipeline_->get_corrupt_ranges().empty())
+    return false;
+  const MonotonicTime now = environment_.loop.get_time();
+  return now - step.first_failure_time.value_or(now) <
+         *compute_transmission_time(written_bytes_, kMaximumWastedRate);
 }
 
 void StagingTask::submit_work(JobKind kind, BlockingJob job, EventLoop::Completion completion,
@@ -286,7 +331,8 @@ void StagingTask::start_pipeline_jobs() {
   while (job_count_ < queue_.get_maximum_running_job_count()) {
     std::optional<PartPipeline::Step> step = pipeline_->take_step(readable_ranges);
     if (!step) break;
-    submit_job(JobKind::kBulk, phase_, std::move(step->job), std::move(step->completion), step->memory_bytes);
+    ++job_count_;
+    submit_step(std::make_shared<RunningStep>(RunningStep{*std::move(step)}));
   }
   start_listed_jobs(resumption_jobs_);
   try {

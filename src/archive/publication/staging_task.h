@@ -27,6 +27,9 @@ struct StagingTarget {
   std::uint64_t predecessor_bytes = 0;  // The space to leave to earlier files that have no reservation yet.
 };
 
+// After repeated failures, the attempts to stage a file write at most at this rate.
+inline constexpr BitRate kMaximumWastedRate = BitRate::from_mbps(100);
+
 struct MissingBase {};
 
 // The object, the payload's corrupt ranges, the lack of a delta's base, or an error. kInvalidArgument means
@@ -37,9 +40,11 @@ using StagingResult = std::variant<StagedObject, IntervalSet, MissingBase, Error
 class StagingTask : public std::enable_shared_from_this<StagingTask> {
  public:
   using Callback = std::function<void(const StagingResult&)>;
+  // Gets the error with which a part is being retried, and nullopt once none is.
+  using RetryCallback = std::function<void(const std::optional<Error>&)>;
 
   StagingTask(PublisherContext& context, const StagingTarget& target, const Manifest& manifest,
-              StagingSource source, Callback callback);
+              StagingSource source, Callback callback, RetryCallback retry_callback);
 
   // Starts the jobs that can run. Call it once, and again whenever the payload's durable ranges grow.
   void start_jobs();
@@ -58,10 +63,19 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   // A request takes round trips or syncs, whatever the object's size.
   enum class JobKind { kRequest, kBulk };
 
+  struct RunningStep {
+    PartPipeline::Step step;
+    std::optional<MonotonicTime> first_failure_time;
+    RetryDelay retry_delay;
+  };
+
   // Enters next_phase when the job ends.
   void submit_job(
-      JobKind kind, Phase next_phase, BlockingJob job, std::function<void()> handle_success = [] {},
-      std::uint64_t memory_bytes = 0);
+      JobKind kind, Phase next_phase, BlockingJob job, std::function<void()> handle_success = [] {});
+  void finish_job(Phase next_phase, const std::optional<Error>& error);
+  void submit_step(const std::shared_ptr<RunningStep>& step);
+  void handle_step_result(const std::shared_ptr<RunningStep>& step, const std::optional<Error>& error);
+  bool may_retry_step(const RunningStep& step, const Error& error) const;
   void submit_work(JobKind kind, BlockingJob job, EventLoop::Completion completion,
                    std::uint64_t memory_bytes = 0);
   JobKind select_finishing_kind() const;
@@ -114,10 +128,12 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   std::string staging_name_;  // A batch sets it when it starts.
   const std::uint64_t part_bytes_;
   Callback callback_;  // Empty once cancelled.
+  const RetryCallback retry_callback_;
   ChainVerifier verifier_;
   Phase phase_ = Phase::kBegin;
   IntervalSet unverified_ranges_;  // Of the payload, by verifier_.
-  std::size_t job_count_ = 0;
+  std::size_t job_count_ = 0;  // It includes the steps that wait for a retry.
+  std::size_t retried_step_count_ = 0;
   std::optional<Error> error_;
   std::optional<PartPipeline> pipeline_;
   std::uint64_t written_bytes_ = 0;

@@ -12,8 +12,6 @@ constexpr std::size_t kMaximumStagingTasks = 12;
 constexpr std::uint64_t kMaximumStagingBytes = 32 * kMebibyte;
 // Decoding a block of a text shard takes one core for seconds, so more compressed files run at once.
 constexpr std::uint64_t kDecodedBytesDivisor = 8;
-// After repeated failures, the attempts to stage a file write at most at this rate.
-constexpr BitRate kMaximumWastedRate = BitRate::from_mbps(100);
 constexpr Duration kMaximumStagingRetryDelay = 10min;
 
 // What occupies a path may be the only copy of a published file whose record is lost.
@@ -76,7 +74,7 @@ bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence
   if (transfer.staged_sequence != sequence) reset_staging(transfer);
   if (transfer.object) return true;
   // No retry can succeed before the payload is whole, so the error would outlive its cause.
-  if (transfer.staging_error && !is_source_complete(transfer) &&
+  if (transfer.staging_error && !transfer.task && !is_source_complete(transfer) &&
       transfer.retry_time <= context_.environment.loop.get_time())
     set_staging_error(transfer, std::nullopt);
   if (!can_stage(transfer)) return false;
@@ -94,7 +92,10 @@ bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence
         sequence, load.unreserved_bytes};
     transfer.task = std::make_shared<StagingTask>(
         context_, target, manifest, transfer.source,
-        std::bind_front(&StreamPublisher::handle_staging_result, this, manifest.id));
+        std::bind_front(&StreamPublisher::handle_staging_result, this, manifest.id),
+        [this, id = manifest.id](const std::optional<Error>& error) {
+          set_staging_error(transfers_.at(id), error);
+        });
   }
   if (!load.has_unwritten_file || transfer.is_superseded) transfer.task->allow_base_retention();
   transfer.task->start_jobs();

@@ -22,6 +22,7 @@ constexpr std::uint64_t kMaximumProbeBytes = 2 * kMebibyte;
 constexpr Duration kMinimumProbeInterval = 8s;
 constexpr Duration kMaximumProbeInterval = 64s;
 constexpr std::uint64_t kRequiredRateRatio = 4;
+constexpr Duration kMaximumMoveTime = 1min;  // A probe underestimates a fast link with a long round trip.
 constexpr Duration kSlowCommitLatency = 250ms;
 constexpr std::size_t kRequiredSlowCommitCount = 3;
 constexpr std::size_t kMaximumSlowCommitCount = 16;  // Without a reply to the probe.
@@ -214,12 +215,30 @@ void GatewayHandover::compare_traffic(NodeId alternative, const GatewayCompariso
   context_.loop.schedule_callback(context_.get_time() + kTrafficSampleTime, [=, this] {
     if (is_pull_flow_idle()) return;  // The sample includes idle time, so it underestimates the link.
     const BitRate rate = compute_rate(count_link_bytes(result.direction) - start_bytes, kTrafficSampleTime);
-    if (result.rate.bits_per_second < kRequiredRateRatio * rate.bits_per_second) return;
+    if (result.rate.bits_per_second < kRequiredRateRatio * rate.bits_per_second ||
+        !has_congestion_outlasted_move(result))
+      return;
     start_handover(fmt::format(
         "its congested link carries {:.2f} Mbit/s, and the link between {} and {} carries {:.2f} Mbit/s",
         rate.to_mbps(), context_.get_name(result.station), context_.get_name(alternative),
         result.rate.to_mbps()));
   });
+}
+
+// The next owner must receive this gateway's payloads again, so a shorter congestion costs less than a handover.
+bool GatewayHandover::has_congestion_outlasted_move(const GatewayComparison& result) {
+  const Duration move_time = std::min(
+      compute_transmission_time(context_.store.get_used_bytes(), result.rate).value_or(0s), kMaximumMoveTime);
+  if (move_time < kMinimumProbeInterval / 2) return true;
+  const MonotonicTime now = context_.get_time();
+  const std::uint64_t link_bytes = count_link_bytes(result.direction);
+  const auto [item, is_new] = congestion_starts_.try_emplace(result.direction, now, link_bytes);
+  const auto [start_time, start_bytes] = item->second;
+  if (is_new || now - start_time < move_time) return false;
+  item->second = {now, link_bytes};
+  const BitRate mean_rate = compute_rate(subtract_saturating(link_bytes, start_bytes), now - start_time);
+  return now - start_time < move_time + 2 * kMaximumProbeInterval &&
+         result.rate.bits_per_second >= kRequiredRateRatio * mean_rate.bits_per_second;
 }
 
 void GatewayHandover::check_disk() {

@@ -54,6 +54,7 @@ class GatewayHandover {
   void announce_handover(NodeId gateway);
   std::uint64_t count_link_bytes(Direction direction) const;
   void compare_traffic(NodeId alternative, const GatewayComparison& result);
+  bool has_congestion_outlasted_move(const GatewayComparison& result);
   void check_disk();
   std::uint64_t estimate_load_bytes() const;
   void record_commit_latency(Duration latency);
@@ -67,6 +68,7 @@ class GatewayHandover {
   FlowTable& flows_;
   GroundProber prober_;
   std::map<NodeId, FlowState> flow_states_;
+  std::map<Direction, std::pair<MonotonicTime, std::uint64_t>> congestion_starts_;  // With count_link_bytes().
   std::optional<MonotonicTime> commit_start_time_;
   std::size_t slow_commit_count_ = 0;            // Of consecutive samples.
   std::optional<Duration> alternative_latency_;  // Of another gateway's commit during those samples.

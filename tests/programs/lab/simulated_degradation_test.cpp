@@ -212,6 +212,25 @@ TEST_P(SimulatedDegradationTest, SlowStationCausesNoGatewayHandover) {
   EXPECT_EQ(event_log.str().find("event=gateway_slow"), std::string::npos);
 }
 
+TEST_P(SimulatedDegradationTest, GatewayWithMostOfAFileHandsOverOnlyAfterALastingCongestion) {
+  scenario.nodes.push_back({"gs-3", Role::kStation});
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  const NodeId owner = rank_gateways({kSatellite}, {kArchive, kOtherArchive}).at(kSatellite).front();
+  add_pass(kStation, 1s, 100s);
+  add_push(40 * kBytesPerSecond);
+  for (const Duration congestion_time : {4s, 1000s}) {
+    options.inspect_nodes = [=](const SimulationContext& context, SimulatedNodes& nodes) {
+      const bool is_congested = context.get_time() >= 25s && context.get_time() < 25s + congestion_time;
+      for (const NodeId gateway : {kArchive, kOtherArchive})
+        nodes.at(gateway).set_tcp_backhaul(BitRate::from_mbps(gateway == owner && is_congested ? 0.3 : 20));
+    };
+    std::ostringstream event_log;
+    options.event_log = &event_log;
+    expect_all_visible();
+    EXPECT_EQ(event_log.str().find("event=gateway_slow") != std::string::npos, congestion_time > 4s);
+  }
+}
+
 // The backhaul degrades just before the station signals a file, and is never silent.
 TEST_P(SimulatedDegradationTest, BacklogFromBeforeASlowdownIsBypassed) {
   compare_with_dead_machine(Role::kStation, Degradation::kSlowLink, /*default_seed=*/115);

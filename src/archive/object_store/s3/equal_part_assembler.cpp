@@ -16,17 +16,26 @@ void EqualPartAssembler::write_range(std::uint64_t offset, ByteView bytes) {
 
 void EqualPartAssembler::write_within_part(std::uint64_t offset, ByteView bytes) {
   const std::size_t part_index = offset / part_bytes_;
-  if (bytes.size() == part_bytes_) return sink_(part_index, bytes);
-  const Range range{offset % part_bytes_, offset % part_bytes_ + bytes.size()};
+  const Range index_range{part_index, part_index + 1};
+  Buffer assembled_part;
   std::unique_lock lock(mutex_);
-  IncompletePart& part = incomplete_parts_[part_index];
-  if (part.bytes.empty()) part.bytes = Buffer::allocate(part_bytes_);
-  std::ranges::copy(bytes, part.bytes.data() + range.begin);
-  part.written_ranges.add_range(range);
-  if (part.written_ranges.count_bytes() < part_bytes_) return;
-  const Buffer complete_part = incomplete_parts_.extract(part_index).mapped().bytes;
+  if (emitted_indexes_.contains_range(index_range)) return;
+  if (bytes.size() < part_bytes_) {
+    const Range range{offset % part_bytes_, offset % part_bytes_ + bytes.size()};
+    IncompletePart& part = incomplete_parts_[part_index];
+    if (part.bytes.empty()) part.bytes = Buffer::allocate(part_bytes_);
+    if (!part.written_ranges.contains_range(range))  // Otherwise another thread may be sending them.
+      std::copy_n(bytes.data(), bytes.size(), part.bytes.data() + range.begin);
+    part.written_ranges.add_range(range);
+    if (part.written_ranges.count_bytes() < part_bytes_) return;
+    assembled_part = part.bytes;
+    bytes = assembled_part.get_view();
+  }
   lock.unlock();
-  sink_(part_index, complete_part.get_view());
+  sink_(part_index, bytes);
+  lock.lock();
+  incomplete_parts_.erase(part_index);
+  emitted_indexes_.add_range(index_range);
 }
 
 void EqualPartAssembler::flush_last_part() {

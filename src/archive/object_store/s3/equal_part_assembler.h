@@ -18,8 +18,9 @@ class EqualPartAssembler {
   EqualPartAssembler(std::uint64_t part_bytes, PartSink sink)
       : part_bytes_(part_bytes), sink_(std::move(sink)) {}
 
-  void write_range(std::uint64_t offset, ByteView bytes);  // Thread-safe. Emits the parts that it completes.
-  void flush_last_part();                                  // Call it after every byte is written.
+  // Thread-safe. Emits the parts that it completes. If the sink throws, the call may be repeated.
+  void write_range(std::uint64_t offset, ByteView bytes);
+  void flush_last_part();  // Call it after every byte is written.
 
  private:
   struct IncompletePart {
@@ -33,6 +34,7 @@ class EqualPartAssembler {
   const PartSink sink_;
   std::mutex mutex_;
   std::map<std::size_t, IncompletePart> incomplete_parts_;  // By index.
+  IntervalSet emitted_indexes_;
 };
 
 }  // namespace obt

@@ -91,14 +91,6 @@ bool is_storage_exhausted(const S3Response& response) {
          response.error_code == "QuotaExceeded";
 }
 
-bool is_transient(const S3Response& response) {
-  return response.status == 0 || is_throttled(response) ||
-         (response.status >= 500 && response.status != kNotImplemented) ||
-         response.error_code == "InternalError" || response.error_code == "RequestTimeout" ||
-         response.error_code == "ConditionalRequestConflict" || response.error_code == "OperationAborted" ||
-         is_checksum_mismatch(response);
-}
-
 // S3 answers an expired session token with 400, and revoked keys with 403.
 bool may_reject_credentials(const S3Response& response) {
   return response.status == 400 || response.status == 401 || response.status == 403;
@@ -118,9 +110,17 @@ std::string_view get_required_permission(const S3Request& request, const S3Respo
 
 }  // namespace
 
+bool S3Response::is_transient() const {
+  return status == 0 || is_throttled(*this) ||
+         (status >= 500 && status != kNotImplemented) ||
+         error_code == "InternalError" || error_code == "RequestTimeout" ||
+         error_code == "ConditionalRequestConflict" || error_code == "OperationAborted" ||
+         is_checksum_mismatch(*this);
+}
+
 void S3Response::check_success() const {
   if (error_code.empty()) return;
-  ErrorCode code = is_transient(*this) || status == kConflict ? ErrorCode::kUnavailable : ErrorCode::kIo;
+  ErrorCode code = is_transient() || status == kConflict ? ErrorCode::kUnavailable : ErrorCode::kIo;
   if (is_missing()) code = ErrorCode::kNotFound;
   if (is_storage_exhausted(*this)) code = ErrorCode::kStorageExhausted;
   throw Error(code, "{} failed: {}: {}", request_line, error_code, error_message);
@@ -202,7 +202,7 @@ S3Response S3Client::send_with_retries(const S3Request& request, bool is_body_co
       if (const std::string error = credentials_->get_refresh_error(); !error.empty())
         response.error_message += "; the credentials were not refreshed: " + error;
     }
-    if (!is_transient(response) || is_storage_exhausted(response) ||
+    if (!response.is_transient() || is_storage_exhausted(response) ||
         !retries.wait_for_retry(is_throttled(response)))
       return response;
   }

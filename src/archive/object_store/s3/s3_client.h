@@ -44,6 +44,7 @@ struct S3Response : CurlResponse {
     return error_code.find("AccessDenied") != std::string::npos ||
            (status == 403 && error_code == "UnknownError");
   }
+  bool is_transient() const;
   void check_success() const;  // Throws kNotFound, kUnavailable or kIo.
 };
 

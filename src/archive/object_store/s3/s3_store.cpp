@@ -29,6 +29,7 @@ constexpr std::size_t kMaximumPrefetchedChunks = 8;
 constexpr std::uint64_t kMaximumObjectBytes = INT64_MAX;
 constexpr std::size_t kMaximumConcurrentCopies = 128;
 constexpr std::uint64_t kMaximumCopiedPartBytes = 512 * kMebibyte;
+constexpr int kMaximumCopyAttemptCount = 3;
 constexpr long kPartialContent = 206;
 constexpr long kRangeNotSatisfiable = 416;
 constexpr std::uint64_t kSmallestServicePartBytes = 5 * kMebibyte;
@@ -124,7 +125,10 @@ class S3Store final : public ObjectStore {
         request.headers["x-amz-copy-source-range"] = fmt::format(
             "bytes={}-{}", index * part_bytes, std::min((index + 1) * part_bytes, size_bytes) - 1);
       }
-      const S3Response response = client_.send_request(request);
+      S3Response response = client_.send_request(request);
+      // The client does not repeat a request that has failed slowly, but a failure here discards every part.
+      for (int attempt = 1; attempt < kMaximumCopyAttemptCount && response.is_transient(); ++attempt)
+        response = client_.send_request(request);
       if (response.is_denied() || response.status == kNotImplemented) return is_copy_refused.store(true);
       receipt.parts.at(index + 1).etag =
           parse_result(response, "CopyPartResult").document_element().child_value("ETag");
