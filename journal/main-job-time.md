@@ -96,3 +96,8 @@ The next run should answer 2 on a small cluster: one gateway and a distributed M
 
 Question for separate machines: which of the gateway's reactions to a slow or failing distributed store waste its capacity? One machine cannot show it, because one MinIO process
 never failed a part. The fleet is 12 x 3 x 3 with 16 store machines, and files of 6 GB.
+
+With a store that keeps up (ec250933, one run), the job took **326 s against a limit of 307**. Half, 90% and all were accepted after 16, 26 and 33 s, and visible after 235, 314 and 326 s. Last byte to visible took 1.0 s, and 2.9 s at worst.
+A push spent 19 s encoding, 138 s waiting for a pass, 60 s sending and 1 s waiting for its publication. The last file lost a pass to the tunnels' packet loss. No machine of ours had more than 17% of its cores busy.
+
+With a slower store, no file became visible. [store-overload.md](store-overload.md#parts-that-fail) has the causes, which also explain items 2 and 3 above.

@@ -225,11 +225,10 @@ void StagingTask::handle_step_result(const std::shared_ptr<RunningStep>& step,
       ++retried_step_count_;
     }
     retry_callback_(error);
-    loop.schedule_callback(loop.get_time() + step->retry_delay.take_delay(),
-                           [self = shared_from_this(), step, error] {
-                             self->may_retry_step(*step, *error) ? self->submit_step(step)
-                                                                 : self->finish_job(Phase::kParts, error);
-                           });
+    loop.schedule_callback(loop.get_time() + step->retry_delay.take_delay(), [self = shared_from_this(), step,
+                                                                              error] {
+      self->may_retry_step(*step, *error) ? self->submit_step(step) : self->finish_job(Phase::kParts, error);
+    });
     return;
   }
   if (!error) step->step.completion();

@@ -132,7 +132,7 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   ChainVerifier verifier_;
   Phase phase_ = Phase::kBegin;
   IntervalSet unverified_ranges_;  // Of the payload, by verifier_.
-  std::size_t job_count_ = 0;  // It includes the steps that wait for a retry.
+  std::size_t job_count_ = 0;      // It includes the steps that wait for a retry.
   std::size_t retried_step_count_ = 0;
   std::optional<Error> error_;
   std::optional<PartPipeline> pipeline_;

@@ -77,7 +77,8 @@ GatewayHandover::GatewayHandover(NodeContext& context, const LinkLayer& link, Pe
     if (!peers_.get_open_gateways().empty()) disk_timer_.arm_after(kSlowCommitLatency);
   });
   peers_.status_observers.add_observer([this](NodeId peer, const PeerStatus& status) {
-    if (context_.is_gateway(peer) && status.cannot_publish) announce_handover(peer);
+    if (context_.is_gateway(peer) && status.cannot_publish && !peers_.keeps_nodes(peer))
+      announce_handover(peer);
   });
   peers_.ownership_observers.add_observer([this] {
     if (is_active_ && find_alternative(context_.self) == kNoNode) end_timer_.arm_after(0s);
@@ -225,7 +226,8 @@ void GatewayHandover::compare_traffic(NodeId alternative, const GatewayCompariso
   });
 }
 
-// The next owner must receive this gateway's payloads again, so a shorter congestion costs less than a handover.
+// The next owner must receive this gateway's payloads again, so a shorter congestion costs less than a
+// handover.
 bool GatewayHandover::has_congestion_outlasted_move(const GatewayComparison& result) {
   const Duration move_time = std::min(
       compute_transmission_time(context_.store.get_used_bytes(), result.rate).value_or(0s), kMaximumMoveTime);

@@ -68,7 +68,8 @@ class GatewayHandover {
   FlowTable& flows_;
   GroundProber prober_;
   std::map<NodeId, FlowState> flow_states_;
-  std::map<Direction, std::pair<MonotonicTime, std::uint64_t>> congestion_starts_;  // With count_link_bytes().
+  std::map<Direction, std::pair<MonotonicTime, std::uint64_t>>
+      congestion_starts_;  // With count_link_bytes().
   std::optional<MonotonicTime> commit_start_time_;
   std::size_t slow_commit_count_ = 0;            // Of consecutive samples.
   std::optional<Duration> alternative_latency_;  // Of another gateway's commit during those samples.

@@ -68,6 +68,7 @@ void SignalSender::send_status(NodeId peer, std::uint64_t processed_work_count) 
   PeerStatus status{.credit_units = compute_credit_units(peer), .plan_version = context_.plan->get_version()};
   status.processed_work_count = processed_work_count;
   status.cannot_publish = !peers_.can_publish(context_.self);
+  status.handover_delay = peers_.get_handover_delay(context_.self);
   status.has_failed_disk = peers_.has_failed_disk(context_.self);
   status.uses_plan_requests = true;
   context_.policy->complete_status(peer, status);

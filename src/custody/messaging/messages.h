@@ -124,6 +124,7 @@ struct PeerStatus {
 
   // From a gateway about itself, and from a station about an orbital node's gateway.
   bool cannot_publish = false;
+  Duration handover_delay{};  // From a gateway that cannot publish. See PeerTable::keeps_nodes().
 
   // Of the station in a ground contact: what it claims, or from the gateway what the command log has.
   std::optional<ServiceRecord> service;
@@ -147,7 +148,7 @@ struct PeerStatus {
   OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
              replication_rate, processed_work_count, service, plan_signature_id, has_unsigned_plan,
              is_draining, lacks_pull_storage, decommissions, returned_nodes, unreachable_stations,
-             has_failed_disk, paused_pushes, uses_plan_requests, is_spilling_slowly)
+             has_failed_disk, paused_pushes, uses_plan_requests, is_spilling_slowly, handover_delay)
 };
 
 struct StatusRequest {

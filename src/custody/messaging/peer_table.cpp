@@ -33,10 +33,8 @@ void PeerTable::set_contact_state(NodeId peer, ContactState state) {
 
 void PeerTable::set_status(NodeId peer, const PeerStatus& status) {
   const bool has_pause_changed = std::exchange(statuses_[peer], status).paused_pushes != status.paused_pushes;
-  if (context_.is_gateway(peer) && status.cannot_publish == can_publish(peer)) {
-    set_membership(impaired_gateways_, peer, status.cannot_publish);
+  if (context_.is_gateway(peer) && record_publishing(peer, !status.cannot_publish, status.handover_delay))
     ownership_observers.notify_observers();
-  }
   set_disk_failed(peer, status.has_failed_disk);
   status_observers.notify_observers(peer, status);
   if (has_pause_changed) pause_observers.notify_observers();
@@ -60,12 +58,43 @@ void PeerTable::set_disk_failed(NodeId node, bool has_failed) {
   disk_failure_observers.notify_observers(node);
 }
 
-void PeerTable::set_publishing(bool is_publishing) {
+void PeerTable::set_publishing(bool is_publishing, Duration handover_delay) {
   OBT_CHECK(context_.is_gateway(context_.self));
-  if (is_publishing == can_publish(context_.self)) return;
-  set_membership(impaired_gateways_, context_.self, !is_publishing);
+  if (!record_publishing(context_.self, is_publishing, handover_delay)) return;
   publishing_observers.notify_observers();
   ownership_observers.notify_observers();
+}
+
+bool PeerTable::record_publishing(NodeId gateway, bool is_publishing, Duration handover_delay) {
+  const bool was_publishing = can_publish(gateway);
+  if (!is_publishing) {
+    handover_delays_[gateway] = std::min(handover_delay, kMaximumHandoverDelay);
+    if (was_publishing) start_handover_delay(gateway);
+    return was_publishing || (handover_delay <= 0s && handover_times_.erase(gateway) > 0);
+  }
+  if (was_publishing) return false;
+  const bool is_first_recovery =
+      !(context_.is_gateway(context_.self) && can_publish(context_.self)) &&
+      std::ranges::none_of(open_gateways_, std::bind_front(&PeerTable::can_publish, this));
+  handover_delays_.erase(gateway);
+  handover_times_.erase(gateway);
+  for (const auto& [other, delay] : handover_delays_) {
+    if (is_first_recovery) start_handover_delay(other);
+  }
+  return true;
+}
+
+void PeerTable::start_handover_delay(NodeId gateway) {
+  if (const Duration delay = handover_delays_.at(gateway); delay > 0s)
+    handover_timer_.arm_at(handover_times_[gateway] = context_.get_time() + delay);
+}
+
+void PeerTable::end_handover_delays() {
+  const bool has_changed = std::erase_if(handover_times_, [this](const auto& item) {
+                             return item.second <= context_.get_time();
+                           }) > 0;
+  for (const auto& [gateway, time] : handover_times_) handover_timer_.arm_at(time);
+  if (has_changed) ownership_observers.notify_observers();
 }
 
 Duration PeerTable::get_state_age(NodeId peer) const {
@@ -127,7 +156,7 @@ NodeId PeerTable::select_gateway(NodeId orbital_node) const {
   NodeId last_choice = kNoNode;
   for (const NodeId gateway : get_gateway_ranking(orbital_node)) {
     if (gateway != context_.self && !open_gateways_.contains(gateway)) continue;
-    if (can_publish(gateway)) return gateway;
+    if (last_choice == kNoNode ? keeps_nodes(gateway) : can_publish(gateway)) return gateway;
     if (last_choice == kNoNode || (has_failed_disk(last_choice) && !has_failed_disk(gateway)))
       last_choice = gateway;
   }

@@ -12,6 +12,7 @@ namespace obt {
 
 // A node that was paused reads old packets for this long, which do not show that their sender is alive.
 inline constexpr Duration kReceiveQueueDelay = 1s;
+inline constexpr Duration kMaximumHandoverDelay = 30s;
 
 class PeerTable {
  public:
@@ -19,9 +20,17 @@ class PeerTable {
 
   void set_contact_state(NodeId peer, ContactState state);
   void set_status(NodeId peer, const PeerStatus& status);
-  void set_publishing(bool is_publishing);  // Gateways only: whether this node can publish.
-  void update_gateway_rankings();           // Call it after the configuration has changed.
-  bool can_publish(NodeId gateway) const { return !impaired_gateways_.contains(gateway); }
+  // Gateways only: whether this node can publish.
+  void set_publishing(bool is_publishing, Duration handover_delay = {});
+  void update_gateway_rankings();  // Call it after the configuration has changed.
+  bool can_publish(NodeId gateway) const { return !handover_delays_.contains(gateway); }
+  Duration get_handover_delay(NodeId gateway) const {
+    return can_publish(gateway) ? 0s : handover_delays_.at(gateway);
+  }
+  // Gateways notice the start and the end of a store's outage at different times, and each change of owner
+  // moves payloads. So one that cannot publish keeps its nodes for its handover delay, which starts again
+  // when the first gateway recovers.
+  bool keeps_nodes(NodeId gateway) const { return can_publish(gateway) || handover_times_.contains(gateway); }
   void set_disk_failed(NodeId node, bool has_failed);
   // Whether a ground node, which may be this one, last said that it cannot commit.
   bool has_failed_disk(NodeId node) const { return disk_failure_times_.contains(node); }
@@ -65,12 +74,18 @@ class PeerTable {
   ObserverList<NodeId> disk_failure_observers;  // has_failed_disk() has changed for that node.
 
  private:
+  // Returns whether can_publish() or keeps_nodes() has changed.
+  bool record_publishing(NodeId gateway, bool is_publishing, Duration handover_delay);
+  void start_handover_delay(NodeId gateway);
+  void end_handover_delays();
   const NodeContext& context_;
   MonotonicTime start_time_;
   std::set<NodeId> open_peers_;
   std::set<NodeId> blind_peers_;
   std::set<NodeId> open_gateways_;
-  std::set<NodeId> impaired_gateways_;  // They last said that they cannot publish.
+  std::map<NodeId, Duration> handover_delays_;  // Of the gateways that last said that they cannot publish.
+  std::map<NodeId, MonotonicTime> handover_times_;  // Of those whose delay is running.
+  Timer handover_timer_{context_.loop, [this] { end_handover_delays(); }};
   std::map<NodeId, MonotonicTime> change_times_;
   std::map<NodeId, MonotonicTime> disk_failure_times_;
   std::map<NodeId, PeerStatus> statuses_;

@@ -303,9 +303,14 @@ class NodeEngine final : public Engine, private ArchiveListener {
   }
 
   void update_publishing() {
-    agent_.peers.set_publishing(!archive_monitor_->get_obstacle() && write_watchdog_->is_disk_writable() &&
-                                !handover_->is_active() &&
-                                !agent_.peers.has_failed_disk(agent_.context.self));
+    constexpr BitRate kNominalHandoverRate = BitRate::from_mbps(1000);
+    const bool is_healthy = write_watchdog_->is_disk_writable() && !handover_->is_active() &&
+                            !agent_.peers.has_failed_disk(agent_.context.self);
+    // The store's fault may be brief, or affect every gateway. Waiting as long as the payloads would take to
+    // move costs at most twice the better choice.
+    agent_.peers.set_publishing(
+        is_healthy && !archive_monitor_->get_obstacle(),
+        is_healthy ? *compute_transmission_time(store_->get_used_bytes(), kNominalHandoverRate) : 0s);
   }
 
   // The store may be the only place that has the plan.

@@ -23,7 +23,8 @@ TEST(EqualPartAssemblerTest, EmitsEachPartOnceForWritesOfAnySizeAndOrderThatAreR
     std::map<std::size_t, Bytes> parts;
     bool may_fail = true;
     EqualPartAssembler assembler(kPartBytes, [&](std::size_t index, ByteView bytes) {
-      if (may_fail && random.draw_value<std::uint8_t>() % 4 == 0) throw Error(ErrorCode::kUnavailable, "timeout");
+      if (may_fail && random.draw_value<std::uint8_t>() % 4 == 0)
+        throw Error(ErrorCode::kUnavailable, "timeout");
       EXPECT_TRUE(parts.try_emplace(index, bytes.begin(), bytes.end()).second);
     });
     while (!ranges.empty()) {

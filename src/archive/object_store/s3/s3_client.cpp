@@ -111,8 +111,7 @@ std::string_view get_required_permission(const S3Request& request, const S3Respo
 }  // namespace
 
 bool S3Response::is_transient() const {
-  return status == 0 || is_throttled(*this) ||
-         (status >= 500 && status != kNotImplemented) ||
+  return status == 0 || is_throttled(*this) || (status >= 500 && status != kNotImplemented) ||
          error_code == "InternalError" || error_code == "RequestTimeout" ||
          error_code == "ConditionalRequestConflict" || error_code == "OperationAborted" ||
          is_checksum_mismatch(*this);

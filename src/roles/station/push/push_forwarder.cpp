@@ -312,7 +312,7 @@ IntervalSet PushForwarder::get_unforwarded_ranges(const CustodyEntry& entry) con
 
 IntervalSet PushForwarder::get_unreplicated_ranges(const CustodyEntry& entry) const {
   const NodeId gateway = peers_.select_gateway(entry.orbital_node);
-  const bool is_archive_available = gateway != kNoNode && peers_.can_publish(gateway);
+  const bool is_archive_available = gateway != kNoNode && peers_.keeps_nodes(gateway);
   const bool is_handover = is_draining_ && gateway != kNoNode;
   if (entry.is_closed()) return {};
   // These ranges occupy transit storage until another station pins them again.
