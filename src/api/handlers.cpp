@@ -47,10 +47,8 @@ void ApiCall::wait_until_caught_up(bool ends_if_store_is_full, bool NodeSnapshot
   for (Duration elapsed = 0s;; elapsed += kCatchUpCheckInterval) {
     const NodeSnapshot snapshot = get_snapshot();
     if (!snapshot.is_catching_up || (sufficient_state != nullptr && snapshot.*sufficient_state)) return;
-    // In epoch 0, the catalog can only lack files. After `archive accept`, it can also list a file that is
-    // truncated, or that another push has replaced.
-    if (ends_if_store_is_full && snapshot.is_store_full && read_epoch_number(*node.open_file_store()) == 0)
-      return;
+    // The catalog may then lack files, or list lost ones, which count for no retention rule.
+    if (ends_if_store_is_full && snapshot.is_store_full && snapshot.has_compared_logs) return;
     // In a full store, catching up continues in the reserve.
     if (!snapshot.store_error.empty() && (!snapshot.is_store_full || elapsed >= kCatchUpTimeout))
       throw Error(ErrorCode::kUnavailable, "{}", snapshot.store_error);

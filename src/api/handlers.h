@@ -25,7 +25,7 @@ struct ApiCall {
   TransferStatus request_status(
       const std::function<void(Engine&, StatusCallback, ErrorCallback)>& operation) const;
   // Throws kUnavailable after a timeout. Catching up can need a write, so a request that frees space sets
-  // ends_if_store_is_full, and must then tolerate an incomplete catalog. That applies only in epoch 0.
+  // ends_if_store_is_full, and must then tolerate an incomplete catalog.
   void wait_until_caught_up(bool ends_if_store_is_full = false,
                             bool NodeSnapshot::*sufficient_state = nullptr) const;
   NodeNameLookup get_name_lookup() const;

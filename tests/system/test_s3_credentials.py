@@ -209,3 +209,13 @@ def test_instance_credentials_are_used_unless_they_are_disabled(roles):
     assert "AWS_EC2_METADATA_DISABLED" in roles.read_error() and roles.calls == []
     roles.set_variables(AWS_EC2_METADATA_DISABLED="false")
     roles.check_role_is_used()
+
+
+def test_profile_of_the_cluster_file_precedes_the_environment(roles):
+    roles.set_variables(AWS_ACCESS_KEY_ID="other-site", AWS_SECRET_ACCESS_KEY="other", AWS_PROFILE="other")
+    text = roles.cluster.cluster_file.read_text()
+    roles.cluster.cluster_file.write_text(text.replace("[archive]\n", '[archive]\nprofile = "site"\n'))
+    assert "profile site" in roles.cluster.run_tool("archive", "format", expected_status=1).stderr
+    roles.write_config(f"[profile site]\n{roles.keys}")
+    roles.cluster.run_tool("archive", "format")
+    assert roles.store_signers == {"obt-test"}

@@ -617,7 +617,7 @@ def test_prune_frees_a_store_that_is_too_full_to_finish_a_batch(cluster, is_wipe
         assert is_filled.wait(60)
         (cluster.wipe_node if is_wiped else cluster.kill_nodes)("archive-1")
         cluster.start_nodes("archive-1")
-        cluster.run_command("archive-1", "prune", "--vanished", expected_status=1)
+        assert cluster.run_json("archive-1", "prune", "--vanished")["file_count"] == 0
         wait_until(lambda: cluster.run_json("archive-1", "prune", "--keep", 1)["file_count"] == 2)
         cluster.wait_for_file(transfer)
         wait_until(lambda: "store_unavailable" not in cluster.list_problem_kinds())
@@ -625,7 +625,8 @@ def test_prune_frees_a_store_that_is_too_full_to_finish_a_batch(cluster, is_wipe
 
 
 @pytest.mark.parametrize("cluster", ["s3"], indirect=True)
-def test_full_store_with_an_unfinished_batch_serves_ls_and_get(cluster):
+@pytest.mark.parametrize("has_reserve", [True, False])
+def test_full_store_with_an_unfinished_batch_serves_ls_and_get(cluster, has_reserve):
     cluster.publish_file("a")
     is_commit_refused = threading.Event()
 
@@ -643,11 +644,15 @@ def test_full_store_with_an_unfinished_batch_serves_ls_and_get(cluster):
         cluster.submit_file("b")
         assert is_commit_refused.wait(60)
         cluster.kill_nodes("archive-1")
+        if not has_reserve:  # As in a store that an earlier release has filled.
+            remove_path(cluster.store / "reserve")
         proxy.intercept_request = create_full_store_interceptor(cluster.store)
         cluster.start_nodes("archive-1")
         wait_until(lambda: "store_unavailable" in cluster.list_problem_kinds())
-        assert cluster.list_files() == {1: "a", 2: "b"}
+        assert cluster.list_files() == ({1: "a", 2: "b"} if has_reserve else {1: "a"})
         assert cluster.run_command("archive-1", "get", "sat-01/s/1", "-").stdout == "a"
+        proxy.intercept_request = lambda request, body: None
+        wait_until(lambda: cluster.list_files() == {1: "a", 2: "b"})
 
 
 def accept_rollback_in_full_store(cluster, proxy, is_full):
@@ -676,6 +681,24 @@ def test_prune_frees_a_store_that_is_too_full_to_finish_a_recovery(cluster):
         cluster.publish_file("e")
         wait_until(lambda: "store_unavailable" not in cluster.list_problem_kinds())
         assert cluster.list_files() == {3: "c", 6: "e"}
+
+
+@pytest.mark.parametrize("cluster", ["s3"], indirect=True)
+def test_prune_frees_a_store_without_a_reserve_during_a_recovery(cluster):
+    for name in "ab":
+        cluster.publish_file(name)
+    create_backup(cluster)
+    lost = cluster.publish_file("c")
+    restore_backup(cluster, "restarted")
+    with FaultyProxy(cluster.minio.port, [None]) as proxy:
+        accept_rollback_in_full_store(cluster, proxy, (cluster.store / "objects/sat-01/s/00000001/a").exists)
+        wait_until(
+            lambda: (
+                cluster.run_command("archive-1", "prune", "--keep", 1, expected_status=None).returncode == 0
+            )
+        )
+        wait_for_state(cluster, lost, "failed")
+        assert cluster.list_files() == {2: "b"}
 
 
 @pytest.mark.parametrize("cluster", ["s3"], indirect=True)

@@ -130,10 +130,17 @@ auto compute_recency(const NodeOrder& order) {
   return std::tuple(order.generation, sequence_sum, order.chains.get_head().ordinal);
 }
 
+// Finishes an open batch first, which makes the log grow.
+bool is_log_end(const PublicationLog& log, const LogPosition& position) {
+  const BatchSegment segment = log.read_batches(position, Takeover::kAnyBatch);
+  if (segment.takeover_error) throw Error(*segment.takeover_error);
+  return segment.end == position;
+}
+
 // Returns false if the log has grown since `state`.
 bool append_change(const PublicationLog& log, const SnapshotRecord& state, NodeId author,
                    LogAssignmentChange change) {
-  if (log.read_batches(state.position, Takeover::kAnyBatch).end != state.position) return false;
+  if (!is_log_end(log, state.position)) return false;
   change.previous_node = state.assignment.node;
   const BatchSegment segment = log.append_batch(state.position, {.author = author, .assignment = change});
   if (segment.records.empty()) return false;
@@ -238,8 +245,7 @@ void restate_former_outcomes(ObjectStore& store, const std::string& name, NodeId
         intent.assignment = {.node = node, .next_name = former.next_name};
     }
     std::vector<CommitRecord> commits;
-    if (log.read_batches(state.position, Takeover::kAnyBatch).end == state.position)
-      commits = log.append_batch(state.position, intent).records;
+    if (is_log_end(log, state.position)) commits = log.append_batch(state.position, intent).records;
     if (commits.empty() || !std::ranges::is_permutation(
                                commits.front().decisions, intent.proposals, {},
                                [](const Decision& decision) { return decision.manifest.id; },

@@ -148,6 +148,10 @@ void NodePublisher::restate_outcomes(const std::vector<PublicationOutcome>& outc
     Decision& decision = restatements_[outcome.manifest.id] = to_decision(outcome);
     // A renamed node continues its streams, but its earlier files keep the former name.
     if (!outcome.node_name.empty() && outcome.node_name != node_.name) decision.kind = DecisionKind::kReserve;
+    // The report of an orbital node may lack this flag.
+    decision.is_order_unproven |=
+        decision.kind == DecisionKind::kPublish && !context_.is_recovering &&
+        node_.chains.has_verdict(outcome.manifest.position.chain, ChainVerdict::kAdopt);
     // A node of an earlier release has no receipts. Its outcome shows that the log must have a further batch.
     if (position_.epoch == 0 && !context_.is_recovering && decision.kind == DecisionKind::kPublish &&
         decision.sequence > cursors_[outcome.manifest.stream].last_sequence)
@@ -371,7 +375,9 @@ void NodePublisher::handle_batch_result(const BatchSegment& segment, std::size_t
   if (segment.snapshot) return replace_state(*segment.snapshot);
   if (segment.is_restarted) replace_state({.position = {.epoch = segment.end.epoch}});
   handle_segment(segment);
-  if (!segment.is_at_end) return start_snapshot_search();
+  // An open batch has no outcomes yet, so a store that is too full to finish it must not delay the readers.
+  if (segment.takeover_error) handle_log_error(*segment.takeover_error);
+  if (!segment.is_at_end && !segment.takeover_error) return start_snapshot_search();
   has_searched_snapshot_ = false;
   has_read_log_ = true;
   const std::vector callbacks(refresh_callbacks_.begin(), refresh_callbacks_.begin() + callback_count);
@@ -515,18 +521,20 @@ void NodePublisher::submit_log_job(std::function<void()> work, std::function<voi
   OBT_CHECK(!is_log_busy_);
   is_log_busy_ = true;
   auto completion = [this, on_success = std::move(on_success)](const std::optional<Error>& error) {
-    if (!error) {
-      is_log_busy_ = false;
-      request_update();
-      return on_success();
-    }
-    if (log_error_ != error->what())
-      spdlog::warn("publication for {} will be retried: {}", node_.name, error->what());
-    context_.record_error(log_error_, error, node_.id, std::nullopt);
-    is_caught_up_ = false;  // The failed operation may have created a record.
-    suspend_log(retry_delay_.take_delay());
+    if (error) return handle_log_error(*error);
+    is_log_busy_ = false;
+    request_update();
+    on_success();
   };
   context_.environment.loop.submit_work(WorkLane::kRequest, std::move(work), std::move(completion));
+}
+
+void NodePublisher::handle_log_error(const Error& error) {
+  if (log_error_ != error.what())
+    spdlog::warn("publication for {} will be retried: {}", node_.name, error.what());
+  context_.record_error(log_error_, error, node_.id, std::nullopt);
+  is_caught_up_ = false;  // The failed operation may have created a record.
+  suspend_log(retry_delay_.take_delay());
 }
 
 void NodePublisher::suspend_log(Duration duration) {

@@ -73,6 +73,7 @@ class NodePublisher {
   void wait_for_open_batch();
   // Calls `on_success` unless `work` throws, in which case the log stays busy for a retry delay.
   void submit_log_job(std::function<void()> work, std::function<void()> on_success);
+  void handle_log_error(const Error& error);
   void suspend_log(Duration duration);
   void schedule_poll();
   void poll_log();

@@ -141,7 +141,13 @@ BatchSegment PublicationLog::read_batches(const LogPosition& position, Takeover 
   segment.is_at_end = !intent || segment.has_open_batch;
   if (segment.is_at_end || !is_next_batch) return segment;
   store_.sync_records(get_key());
-  return finish_batch(position, *intent, StagingOrigin::kUnknown);
+  try {
+    return finish_batch(position, *intent, StagingOrigin::kUnknown);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kStorageExhausted) throw;
+    segment.takeover_error = error;
+    return segment;
+  }
 }
 
 // A file shows that the log had a record, also if every receipt of that record is lost.

@@ -156,6 +156,7 @@ RecordLog open_log(ObjectStore& store, const std::string& key);
 
 struct BatchSegment : LogSegment<CommitRecord> {
   bool has_open_batch = false;             // The next batch has the intent of another gateway, and no commit.
+  std::optional<Error> takeover_error;     // The store is too full to finish the next batch.
   std::optional<SnapshotRecord> snapshot;  // The one that snapshot_index names.
 };
 

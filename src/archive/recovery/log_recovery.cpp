@@ -154,6 +154,7 @@ void LogRecovery::resolve_differences(Differences differences, std::uint64_t epo
     catalog_.amend_status(std::move(status));
   }
   for (TransferStatus& file : differences.unmirrored_files) catalog_.amend_status(std::move(file));
+  compared_epoch_ = epoch;
   // This gateway can add only outcomes, and the chains of a log that it has followed.
   std::vector<NodeId> nodes = context_.cluster.list_nodes(Role::kOrbital);
   std::erase_if(nodes, [&](NodeId node) {

@@ -20,6 +20,8 @@ class LogRecovery {
 
   void start_recovery();  // Of the current epoch, unless that is finished.
   bool is_finished() const { return monitor_.has_recovered(context_.self); }
+  // Whether the catalog has the outcomes of the logs. It may still list files that the store has lost.
+  bool has_compared_logs() const { return is_finished() || compared_epoch_ == monitor_.get_epoch(); }
 
  private:
   struct Differences {
@@ -40,6 +42,7 @@ class LogRecovery {
   const PublishedFiles files_{catalog_, store_};
   Publisher& publisher_;
   const std::function<void()> handle_completion_;
+  std::uint64_t compared_epoch_ = 0;
   RetriedJob comparison_job_{context_.loop,
                              context_.problems,
                              {.subject = "recovery", .action = "compare the catalog with the store"},

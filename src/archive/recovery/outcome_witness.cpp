@@ -20,27 +20,22 @@ OutcomeWitness::OutcomeWitness(NodeContext& context, MessageRouter& router, Ledg
 void OutcomeWitness::handle_query(const MessageOrigin& origin, const OutcomeQuery& query) {
   if (!receipts_.accept_receipt(origin, query.receipt)) return;
   const auto list = std::make_shared<OutcomeList>();
-  const auto missing_query = std::make_shared<CatalogQuery>(missing_query_);
-  const auto visible_query = std::make_shared<CatalogQuery>(visible_query_);
-  const auto abandoned_query = std::make_shared<CatalogQuery>(abandoned_query_);
+  const auto pages = std::make_shared<PageQueries>(pages_);
   context_.loop.submit_work(
       WorkLane::kRequest,
-      [this, list, query, missing_query, visible_query, abandoned_query] {
+      [this, list, query, pages] {
         *list = read_outcomes(query);
-        for (const TransferStatus& file : list_next_page(catalog_, *missing_query))
+        for (const TransferStatus& file : list_next_page(catalog_, pages->missing))
           list->missing_ids.push_back(file.id);
-        for (const TransferStatus& file : list_next_page(catalog_, *abandoned_query))
+        for (const TransferStatus& file : list_next_page(catalog_, pages->abandoned))
           list->abandoned_ids.push_back(file.id);
         if (!query.has_deleted_files && !has_deleted_pushes(catalog_, /*node_name=*/"")) return;
-        for (const TransferStatus& file : list_next_page(catalog_, *visible_query))
+        for (const TransferStatus& file : list_next_page(catalog_, pages->visible))
           (file.is_deleted ? list->deleted_ids : list->undeleted_ids).push_back(file.id);
       },
-      [this, list, query, missing_query, visible_query, abandoned_query,
-       gateway = origin.node](const std::optional<Error>& error) {
+      [this, list, query, pages, gateway = origin.node](const std::optional<Error>& error) {
         if (error) return;  // The gateway asks again.
-        missing_query_ = *missing_query;
-        visible_query_ = *visible_query;
-        abandoned_query_ = *abandoned_query;
+        pages_ = *pages;
         // A push that was abandoned here stays in the ledger until the archive has logged that.
         std::erase_if(list->statuses,
                       [&](const TransferStatus& status) { return ledger_.find_entry(status.id); });
@@ -72,9 +67,20 @@ OutcomeList OutcomeWitness::read_outcomes(const OutcomeQuery& query) const {
 
 void OutcomeWitness::handle_notice(const MessageOrigin& origin, const FileNotice& notice) {
   if (!context_.is_gateway(origin.node)) return;
-  set_missing_flags(notice.missing_ids, true);
-  set_missing_flags(notice.restored_ids, false);
-  mark_recovered_files(notice.recovered_ids);
+  for (const bool is_missing : {true, false}) {
+    amend_outcomes(
+        is_missing ? notice.missing_ids : notice.restored_ids, [is_missing](TransferStatus& status) {
+          return !status.path.empty() && std::exchange(status.is_missing, is_missing) != is_missing;
+        });
+  }
+  amend_outcomes(notice.recovered_ids, [this](TransferStatus& status) {
+    if (status.state != TransferState::kVisible && !status.is_missing) return false;
+    status.state = TransferState::kRecovered;
+    status.sequence = 0;
+    status.path = format_visible_path(context_.cluster, status);
+    status.is_missing = false;
+    return true;
+  });
   if (notice.deleted_ids.empty() && notice.undeleted_ids.empty()) return;
   // After an error the next OutcomeList causes another notice.
   context_.loop.submit_work(
@@ -85,27 +91,13 @@ void OutcomeWitness::handle_notice(const MessageOrigin& origin, const FileNotice
       [](const std::optional<Error>&) {});
 }
 
-void OutcomeWitness::mark_recovered_files(const std::vector<TransferId>& ids) {
-  catalog_.load_statuses(ids, [this, ids] {
+void OutcomeWitness::amend_outcomes(const std::vector<TransferId>& ids,
+                                    const std::function<bool(TransferStatus&)>& amend) {
+  catalog_.load_statuses(ids, [this, ids, amend] {
     for (const TransferId& id : ids) {
       std::optional<TransferStatus> status = catalog_.find_status(id);
-      if (!status || !is_logged_outcome(*status) ||
-          (status->state != TransferState::kVisible && !status->is_missing))
-        continue;
-      status->state = TransferState::kRecovered;
-      status->sequence = 0;
-      status->path = format_visible_path(context_.cluster, *status);
-      catalog_.amend_status(copy_with_missing_flag(*status, false));
-    }
-  });
-}
-
-void OutcomeWitness::set_missing_flags(const std::vector<TransferId>& ids, bool is_missing) {
-  catalog_.load_statuses(ids, [this, ids, is_missing] {
-    for (const TransferId& id : ids) {
-      const std::optional<TransferStatus> status = catalog_.find_status(id);
-      if (status && is_logged_outcome(*status) && !status->path.empty() && status->is_missing != is_missing)
-        catalog_.amend_status(copy_with_missing_flag(*status, is_missing));
+      if (status && is_logged_outcome(*status) && amend(*status))
+        catalog_.amend_status(copy_with_missing_flag(*status, status->is_missing));
     }
   });
 }

@@ -15,22 +15,26 @@ class OutcomeWitness {
                  ReceiptKeeper& receipts);
 
  private:
+  // They select the next pages.
+  struct PageQueries {
+    CatalogQuery missing{.states = {TransferState::kFailed}};
+    CatalogQuery visible{.direction = Direction::kPush, .states = {TransferState::kVisible}};
+    CatalogQuery abandoned{
+        .direction = Direction::kPush, .states = {TransferState::kAbandoned}, .is_deleted = true};
+  };
+
   void handle_query(const MessageOrigin& origin, const OutcomeQuery& query);
   OutcomeList read_outcomes(const OutcomeQuery& query) const;
   void handle_notice(const MessageOrigin& origin, const FileNotice& notice);
-  void mark_recovered_files(const std::vector<TransferId>& ids);
-  void set_missing_flags(const std::vector<TransferId>& ids, bool is_missing);
+  // Stores each logged outcome of `ids` for which `amend` returns true.
+  void amend_outcomes(const std::vector<TransferId>& ids, const std::function<bool(TransferStatus&)>& amend);
 
   NodeContext& context_;
   MessageRouter& router_;
   Ledger& ledger_;
   Catalog& catalog_;
   ReceiptKeeper& receipts_;
-  // They select the next pages.
-  CatalogQuery missing_query_{.states = {TransferState::kFailed}};
-  CatalogQuery visible_query_{.direction = Direction::kPush, .states = {TransferState::kVisible}};
-  CatalogQuery abandoned_query_{
-      .direction = Direction::kPush, .states = {TransferState::kAbandoned}, .is_deleted = true};
+  PageQueries pages_;
 };
 
 }  // namespace obt

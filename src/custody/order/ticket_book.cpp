@@ -83,6 +83,16 @@ std::optional<TransferId> TicketBook::find_last_request(const std::string& strea
   return position == streams_.end() ? std::nullopt : position->second.last_request;
 }
 
+std::map<std::string, TransferId> TicketBook::list_last_requests(const std::string& first_stream,
+                                                                 std::size_t limit) const {
+  std::map<std::string, TransferId> requests;
+  for (auto stream = streams_.lower_bound(first_stream); stream != streams_.end() && requests.size() < limit;
+       ++stream) {
+    if (stream->second.last_request) requests[stream->first] = *stream->second.last_request;
+  }
+  return requests;
+}
+
 std::vector<TransferId> TicketBook::list_tickets(const std::string& stream) const {
   if (!streams_.contains(stream)) return {};
   const auto ids = streams_.at(stream).tickets | std::views::values;

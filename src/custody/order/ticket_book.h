@@ -41,6 +41,9 @@ class TicketBook {
   std::optional<TransferId> find_next_pull(const std::string& stream, std::uint64_t number) const;
   std::optional<TransferId> find_last_request(const std::string& stream) const;
   std::vector<std::string> list_streams() const;
+  // Those of the first `limit` streams from first_stream on.
+  std::map<std::string, TransferId> list_last_requests(const std::string& first_stream,
+                                                       std::size_t limit) const;
   std::vector<TransferId> list_tickets(const std::string& stream) const;   // In order.
   std::vector<TransferId> list_requests(const std::string& stream) const;  // Those without a ticket.
   // The requests without a ticket that lead up to last_request and include it, in order.

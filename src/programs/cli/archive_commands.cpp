@@ -151,8 +151,11 @@ void register_accept(Command command) {
   command.set_action([](const GlobalOptions& options) {
     ClientSession session(options);
     const Json result = session.client.post_json("/v1/archive/accept");
-    session.print_result(result,
-                         fmt::format("{} is the fleet's archive.\n", result["store"].get<std::string>()));
+    session.print_result(
+        result,
+        fmt::format(
+            "{} is the fleet's archive. `obt abandon --lost --dry-run` lists the files that it lacks.\n",
+            result["store"].get<std::string>()));
     return ExitStatus::kSuccess;
   });
 }

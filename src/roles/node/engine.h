@@ -64,8 +64,9 @@ struct NodeSnapshot {
   // read that node's log.
   bool lists_all_files = false;
   bool can_list_node_files = false;
-  std::string store_error;     // Why an archive node cannot use its store.
-  bool is_store_full = false;  // That is the only cause.
+  std::string store_error;         // Why an archive node cannot use its store.
+  bool is_store_full = false;      // That is the only cause.
+  bool has_compared_logs = false;  // See LogRecovery.
 };
 
 // Call it on the loop's thread only. Methods throw Error for invalid arguments or the wrong role. A

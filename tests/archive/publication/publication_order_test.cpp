@@ -223,6 +223,19 @@ TEST_F(PublicationOrderTest, IgnoresTheOrderOfIds) {
   EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(9, 8, 7));
 }
 
+TEST_F(PublicationOrderTest, RestatedOutcomeOfAnAdoptedChainHasNoProvenOrder) {
+  TestTransfer newer = make_push_after_wipe(10, 1);
+  newer.manifest.lineage = {{{2}}};
+  deliver_transfers({newer});
+  gateway->publisher->get_node(kOrbitalNode).exchange_lineage({{kFirstChain}});
+  deliver_transfers({make_transfer(1, 0)});
+  PublicationOutcome outcome = gateway->outcomes.extract({1, 0}).mapped();
+  ASSERT_TRUE(std::exchange(outcome.is_order_unproven, false));
+  gateway->publisher->get_node(kOrbitalNode).restate_outcomes({outcome}, [] {});
+  scheduler.run_for(1s);
+  EXPECT_TRUE(gateway->outcomes.at({1, 0}).is_order_unproven);
+}
+
 TEST_F(PublicationOrderTest, RestatedOutcomeKeepsItsSequenceNumberWithoutItsChain) {
   gateway->publisher->set_recovering(true);
   gateway->publisher->get_node(kOrbitalNode)

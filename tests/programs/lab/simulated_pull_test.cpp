@@ -123,6 +123,18 @@ TEST_P(SimulatedPullTest, RestartRefusesNoPullOnceTheNewDiskHasHadAContact) {
   for (const RowOutcome& row : run_fleet().rows) EXPECT_EQ(row.state, RowState::kVisible) << row.reason;
 }
 
+TEST_P(SimulatedPullTest, NewDiskLearnsTheLastRequestOfAStreamWithoutAVisiblePull) {
+  add_pull(0s, 5'000'000);
+  add_pull(27s);
+  add_pass(kStation, 1s, 4s);
+  add_pass(kStation, 10s, 20s);
+  add_pass(kStation, 32s, 36s);
+  scenario.events = {{2s, kAbandon, kSatellite}, {6s, kWipe, kSatellite, 1s}, {29s, kKill, kSatellite, 1s}};
+  const Report report = run_fleet();
+  EXPECT_EQ(report.rows[0].state, RowState::kAbandoned);
+  EXPECT_EQ(report.rows[1].state, RowState::kVisible) << report.rows[1].reason;
+}
+
 // The second disk is mounted for one pass, in which its pull gets the first ticket.
 TEST_P(SimulatedPullTest, PullOfAReturnedDiskIsRefusedAfterALaterOne) {
   add_pull(0s);

@@ -54,17 +54,20 @@ bool is_amazon_endpoint(const std::string& endpoint) {
                           std::regex(R"(https?://[-.a-z0-9]+\.amazonaws\.com(\.cn)?(:\d+)?(/.*)?)"));
 }
 
-std::string find_aws_region(const std::string& endpoint) {
+std::string find_aws_region(const std::string& endpoint, const std::string& profile_name) {
   // A regional endpoint accepts no other region.
   const std::string url = to_lower_case(endpoint);
   if (std::smatch match;
       is_amazon_endpoint(url) &&
       std::regex_search(url, match, std::regex(R"([.-]([a-z]{2}(-[a-z]+)+-\d+)(\.vpce)?\.amazonaws\.com)")))
     return match[1];
-  std::string region = get_environment_variable("AWS_REGION", get_environment_variable("AWS_DEFAULT_REGION"));
+  std::string region = profile_name.empty() ? "" : read_aws_profile(profile_name)["region"];
+  if (region.empty())
+    region = get_environment_variable("AWS_REGION", get_environment_variable("AWS_DEFAULT_REGION"));
   // With keys in the environment, a profile that AWS_PROFILE does not name may belong to another service.
-  if (region.empty() && (get_environment_variable("AWS_ACCESS_KEY_ID").empty() ||
-                         !get_environment_variable("AWS_PROFILE").empty()))
+  if (region.empty() && profile_name.empty() &&
+      (get_environment_variable("AWS_ACCESS_KEY_ID").empty() ||
+       !get_environment_variable("AWS_PROFILE").empty()))
     region = read_aws_profile(get_aws_profile_name())["region"];
   return region.empty() ? "us-east-1" : region;
 }

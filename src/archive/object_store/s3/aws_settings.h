@@ -14,6 +14,7 @@ std::string get_aws_credentials_path();
 AwsProfile read_aws_profile(const std::string& profile_name);  // Empty if neither file has that profile.
 
 bool is_amazon_endpoint(const std::string& endpoint);
-std::string find_aws_region(const std::string& endpoint);
+// A profile_name that is not empty precedes the environment.
+std::string find_aws_region(const std::string& endpoint, const std::string& profile_name = "");
 
 }  // namespace obt

@@ -103,7 +103,13 @@ bool does_profile_override_environment() {
 
 }  // namespace
 
-IssuedCredentials load_aws_credentials(const std::string& store_endpoint) {
+IssuedCredentials load_aws_credentials(const std::string& store_endpoint, const std::string& profile_name) {
+  if (!profile_name.empty()) {
+    if (const auto issued = load_profile_credentials(store_endpoint, profile_name)) return *issued;
+    throw Error(ErrorCode::kInvalidArgument,
+                "profile {}, which the cluster file names, has no credentials in {}", profile_name,
+                get_aws_credentials_path());
+  }
   if (const Credentials keys = get_environment_keys();
       keys.is_complete() && !does_profile_override_environment())
     return {keys, kEnvironmentRefreshDelay, kEnvironmentRefreshDelay};

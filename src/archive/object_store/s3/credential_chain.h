@@ -5,7 +5,8 @@
 
 namespace obt {
 
-// Blocks. Throws if the selected source fails: a later source would be another identity.
-IssuedCredentials load_aws_credentials(const std::string& store_endpoint);
+// Blocks. Throws if the selected source fails: a later source would be another identity. A profile_name that
+// is not empty is the only source.
+IssuedCredentials load_aws_credentials(const std::string& store_endpoint, const std::string& profile_name);
 
 }  // namespace obt

@@ -13,11 +13,13 @@ constexpr Duration kMinimumFailedRefreshDelay = 1s;
 
 }  // namespace
 
-CredentialProvider::CredentialProvider(std::string store_endpoint)
-    : store_endpoint_(std::move(store_endpoint)), state_(load_state()) {}
+CredentialProvider::CredentialProvider(std::string store_endpoint, std::string profile_name)
+    : store_endpoint_(std::move(store_endpoint)),
+      profile_name_(std::move(profile_name)),
+      state_(load_state()) {}
 
 CredentialProvider::State CredentialProvider::load_state() const {
-  const IssuedCredentials issued = load_aws_credentials(store_endpoint_);
+  const IssuedCredentials issued = load_aws_credentials(store_endpoint_, profile_name_);
   const MonotonicTime now = std::chrono::steady_clock::now();
   return {issued.credentials, now + issued.refresh_delay, now + issued.minimum_refresh_delay};
 }

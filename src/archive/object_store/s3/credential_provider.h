@@ -10,8 +10,8 @@ namespace obt {
 // Thread-safe. If a refresh fails, the previous credentials stay in use and the server judges them.
 class CredentialProvider {
  public:
-  explicit CredentialProvider(
-      std::string store_endpoint);  // Throws kInvalidArgument if no source has credentials.
+  // Throws kInvalidArgument if no source has credentials.
+  CredentialProvider(std::string store_endpoint, std::string profile_name);
 
   Credentials get_credentials();  // Blocks only the thread that performs a due refresh.
   // Returns whether get_credentials() now returns other credentials than those that the server rejected.
@@ -31,6 +31,7 @@ class CredentialProvider {
   void refresh_state();
 
   const std::string store_endpoint_;
+  const std::string profile_name_;
   std::mutex refresh_mutex_;  // Held during refresh_state().
   std::mutex state_mutex_;
   State state_;

@@ -142,8 +142,8 @@ S3Client::S3Client(const ArchiveConfig& config)
                 "store {} needs an endpoint that starts with https:// or http://, not \"{}\"", config.store,
                 config.endpoint);
   }
-  credentials_.emplace(endpoint_);
-  region_ = find_aws_region(endpoint_);
+  credentials_.emplace(endpoint_, config.profile);
+  region_ = find_aws_region(endpoint_, config.profile);
   if (endpoint_.starts_with("https://")) certificates_.emplace(get_environment_variable("AWS_CA_BUNDLE"));
 }
 

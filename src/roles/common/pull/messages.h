@@ -107,7 +107,7 @@ struct InboxCheck {
   std::vector<TransferId> ids;
   std::vector<TransferId> unknown_ids;
   std::vector<std::uint64_t> sequences;             // One for each of `ids`. Empty from release 0.3.0.
-  std::map<std::string, TransferId> last_requests;  // From the gateway: those of the streams of `ids`.
+  std::map<std::string, TransferId> last_requests;  // By stream. A check has these or `ids`.
 
   OBT_FIELDS(ids, unknown_ids, sequences, last_requests)
 };

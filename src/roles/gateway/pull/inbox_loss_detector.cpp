@@ -10,6 +10,7 @@ constexpr std::size_t kMinimumBatchSize = 8;
 constexpr std::size_t kCatalogBatchSize = 64;  // The catalog is in the order of requests, not of outcomes.
 // Bounds the search of a gateway that has not heard the node for long, which delays the next search.
 constexpr std::uint64_t kMaximumUncheckedRecords = 1024;
+constexpr std::size_t kLastRequestsPerCheck = 32;
 
 }  // namespace
 
@@ -17,7 +18,6 @@ void InboxLossDetector::OutcomeBatch::add_status(const TransferStatus& status) {
   if (status.state != TransferState::kVisible) return;
   visible_ids.push_back(status.id);
   sequences.push_back(status.sequence);
-  streams.insert(status.stream);
   if (status.reason.code == ReasonCode::kLostWithDisk) lost_ids.insert(status.id);
 }
 
@@ -27,13 +27,23 @@ void InboxLossDetector::check_inbox(const SearchKey& key, std::uint64_t end_inde
   log_end_index_ = end_index;
   if (std::exchange(key_, key) != key) {
     searches_.push_back({end_index});
+    next_stream_ = "";
     last_inherited_ticket_ = last_ticket_number;
     has_inherited_outcome_ = false;
   } else if (searches_.empty() && std::exchange(has_inherited_outcome_, false)) {
     searches_.push_back({.start_index = end_index, .is_incremental = true});
   }
   if (searches_.empty() || end_index < checked_index_) set_checked_index(end_index);
+  send_last_requests();
   continue_search();
+}
+
+// A new disk needs them to prove the position of a pull that it accepts before a restart.
+void InboxLossDetector::send_last_requests() {
+  if (!next_stream_) return;
+  const InboxCheck check{.last_requests = book_.list_last_requests(*next_stream_, kLastRequestsPerCheck)};
+  if (check.last_requests.empty()) return next_stream_.reset();
+  router_.send_message(orbital_node_, check);
 }
 
 void InboxLossDetector::handle_visible_outcome(std::uint64_t ticket_number) {
@@ -47,16 +57,19 @@ void InboxLossDetector::set_checked_index(std::uint64_t index) {
 void InboxLossDetector::continue_search() {
   if (is_reading_) return;
   if (queried_batch_.visible_ids.empty()) return read_earlier_outcomes();
-  InboxCheck check{queried_batch_.visible_ids};
-  for (const std::string& stream : queried_batch_.streams) {
-    if (const std::optional<TransferId> id = book_.find_last_request(stream))
-      check.last_requests[stream] = *id;
-  }
-  router_.send_message(orbital_node_, check);
+  router_.send_message(orbital_node_, InboxCheck{queried_batch_.visible_ids});
 }
 
 std::map<TransferId, InboxSequence> InboxLossDetector::handle_answer(const InboxCheck& answer) {
-  if (answer.ids.empty() || answer.ids != queried_batch_.visible_ids) return {};
+  if (answer.ids.empty()) {
+    if (answer.last_requests.empty()) next_stream_.reset();  // A node of release 0.4.0 takes none.
+    if (next_stream_ && answer.last_requests.rbegin()->first >= *next_stream_) {
+      next_stream_ = answer.last_requests.rbegin()->first + '\0';
+      send_last_requests();
+    }
+    return {};
+  }
+  if (answer.ids != queried_batch_.visible_ids) return {};
   const std::vector<std::uint64_t>& sequences =
       answer.sequences.size() == answer.ids.size() ? answer.sequences : queried_batch_.sequences;
   std::map<TransferId, InboxSequence> changes;

@@ -69,13 +69,13 @@ class InboxLossDetector {
     std::vector<TransferId> visible_ids;
     std::vector<std::uint64_t> sequences;  // One for each of visible_ids.
     std::set<TransferId> lost_ids;         // Those of visible_ids that are listed as lost.
-    std::set<std::string> streams;         // Of visible_ids.
     bool is_from_log = false;
     std::uint64_t last_record_index = 0;  // Of the newest outcome in visible_ids, if is_from_log.
 
     void add_status(const TransferStatus& status);
   };
 
+  void send_last_requests();
   void continue_search();
   void read_earlier_outcomes();
   void finish_search();
@@ -95,6 +95,8 @@ class InboxLossDetector {
   NodeId orbital_node_;
   std::string node_name_;
   SearchKey key_{};
+  std::optional<std::string>
+      next_stream_;  // The node has confirmed the last requests of the streams before it.
   const std::string markers_key_ = fmt::format("inbox_searches/{}", orbital_node_);
   const std::string record_name_ = fmt::format("inbox_checked_index/{}", orbital_node_);
   // Each outcome before this record was checked, or came from the process that was reporting.

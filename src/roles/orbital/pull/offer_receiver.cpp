@@ -74,7 +74,7 @@ void OfferReceiver::handle_inbox_check(const MessageOrigin& origin, const InboxC
       // confirm_position() decides for the pulls that are already waiting.
       if (inbox_.get_queue().find_first_unordered(stream) == nullptr) inbox_.record_last_request(stream, id);
     }
-    InboxCheck answer{check.ids};
+    InboxCheck answer{.ids = check.ids, .last_requests = check.last_requests};
     for (const TransferId& id : check.ids) {
       const bool is_visible =
           catalog_.has_final_status(id) && catalog_.find_status(id)->state == TransferState::kVisible;
