@@ -48,10 +48,10 @@ A satellite usually asks about a push in its next contact, so that query is the 
 A mismatch proves nothing, because a restore changes every time. So it only causes a hash, in a job of its own, whose result is kept for that fingerprint: a blocked file is read every 5 s, and hashed once.
 That also replaced the special case for shared paths. A deletion now inspects an object only if another push has its path.
 
-Sizes and times missed a replacement with `cp -p` and `mv`, so the fingerprint also has each file's inode number and birth time. The change time would cause a hash of unchanged files:
-it changes when the data directory drops its hard link to a published file.
+Sizes and modification times missed `cp -p`. Inode numbers and birth times caught a replacement, but no write in place, so the fingerprint now has the change time, which no program can set. It had been rejected because
+renames and links change it. But an exposure renames the file's directory, not the file, so only a payload that is linked from the data directory is affected: dropping that link costs one hash, if a release or `prune` asks later.
 
-What remains is damage that no write caused, such as a bad sector, a write in place that restores the modification time, and a tool that rewrites an S3 object with its old metadata. Only reading finds those, and they are as likely a minute after the release.
+What remains is damage that no write caused, such as a bad sector, and a tool that rewrites an S3 object with its old metadata. Only reading finds those, and they are as likely a minute after the release.
 
 The first unit test passed an overwritten file: the simulated disk counted writes for each file, so two files had equal stamps. Its stamps now differ, as real times do.
 

@@ -33,8 +33,6 @@ keep relaying a moved satellite's reports to the former owner, which issues no t
 | `roles/gateway/pull/pull_log_locator.*` | Each empty log lists `pulls/` at start-up. Markers like `log_nodes/` would replace that. |
 | `archive/status/fleet_mirror.*`, `source_tracker.cpp`, `api/status_handlers.cpp`, `api/overview.cpp` | Ask the owners for pages and counts when a user asks, and delete the mirror. `events` then follows the owners' feeds while it has a consumer. The same request answers a new gateway's `ls` of the whole fleet. |
 | `roles/gateway/pull/shard_collector.*` | It reads every pull from its own ledger and catalog. Owners must report their usage with their log positions. It and `find_unticketed_pull()` are the deletion and the ordering that still read the catalog. |
-| `archive/recovery/receipt_issuer.cpp` | Each gateway sends its receipts to every ground node each second. A few witnesses for each log would do. |
-| `archive/recovery/outcome_reconciler.cpp`, `log_recovery.cpp` | After `obt archive accept`, every gateway loads every log. |
 | `archive/files/file_deletion.cpp` | Packs for the log of deletions. |
 | `custody/messaging/gateway_assignment.*`, `roles/common/command_log.*` | Measured weights, as a logged command that gateways pass to stations. |
 | `roles/gateway/push/ground_survey.*` | Query only the stations that may hold the satellite's data. |

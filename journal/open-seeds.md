@@ -1,14 +1,13 @@
 # Sweeps of simulator seeds
 
 The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with checkpoints, and none in 100 seeds for each pair of fault kinds.
-**It has not been shown.** Every failure since fc468c4 is traced. These kinds are open, each but the last with a test that is expected to fail:
+**It has not been shown.** Every failure since fc468c4 is traced. These kinds are open, each with a test that is expected to fail:
 
 - [A replaced shard is collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md): 1 of the 58,843 seeds of fc468c4, and 1 of 103,000 of 4751058.
 - [A pull on a disk that returns follows a later pull](bugs/pull-of-returned-disk-is-overtaken.md). The checker excuses it, so the table does not count it.
 - [A deleted file returns after the loss of its record and of the gateway's disk](bugs/deletion-lost-with-record-and-gateway.md), within the limit `forgotten_fact`.
 - [The bases of forgotten pushes remain](bugs/bases-of-forgotten-pushes-remain.md), within the same limit.
 - [A station with less than 256 KiB can refuse a second copy](bugs/last-pinnable-segment-is-unused.md).
-- [A station is bypassed while its gateway spills to a slow store](bugs/bypass-during-slow-spill.md). It has no test, only a history.
 
 | Code | Seeds | Runs | Failures |
 |---|---|---|---|
@@ -60,7 +59,8 @@ that is not listed here.
 | 78016457 | Old bases remain | **Open.** [Every record of their pushes was lost](bugs/bases-of-forgotten-pushes-remain.md). |
 | 76017539 | The ground does not rebuild a second copy | [A station did not use its last 64 KiB](bugs/last-pinnable-segment-is-unused.md). **Open** below 256 KiB of storage. |
 | 2000001400 | A false `streams_await_report` | [It blamed a satellite for a destroyed gateway](bugs/closed-log-blames-satellite.md). |
-| 7300047 | A bypass of a station without a fault | **Open.** [Its gateway spilled to a slow store](bugs/bypass-during-slow-spill.md). |
+| 7300047 | A bypass of a station without a fault | [Its gateway spilled to a slow store](bugs/bypass-during-slow-spill.md). |
+| 5559 | A spilled chunk remains | [It was the last copy of a taken file](bugs/spill-outlives-its-push.md). |
 | 71025662, 77065236 | The store has no shard payload | [It was collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md). |
 | 71012406, 1071003366, 1071010284, and two with `--faults` | A sequence gap, a lost base, a second publication, a vanished file | [Errors of the checker](bugs/checker-fails-correct-runs.md) |
 

@@ -20,6 +20,9 @@ The read-back at the end also noticed foreign writes to the staged file, and a s
 all earlier read-backs. While writes run they share one open file, so a replaced file misses them, and their read-back fails. What remains unnoticed is a foreign write,
 or silent damage, to a part that has been read back, during one of our own writes or without a new stamp. That equals damage just after publication, which `obt verify` finds.
 
+Later, `ForeignWriteWatch` closed that gap for writers on the same machine. No timestamp separates two writers. A lease is broken by the process's own opens, and inotify does not name the writer. Fanotify does, without privileges
+since Linux 5.13. A foreign write to any watched file makes every file under way repeat its read-backs at the end, which costs nothing while nobody writes. Where fanotify is refused, as under Docker's default filter, the stamps remain.
+
 Three alternating runs on an idle machine, 2 GB, four cores, with the station holding the whole payload:
 
 | | Before | After |

@@ -52,7 +52,7 @@ a stream's last request only from an offer or a confirmation, so each stream kep
 The `InboxCheck` that follows each boot already goes through all lost pulls, so it now carries the last requests of their streams. Sending those of all streams after each
 boot would cost uplink in proportion to the streams, with no loss at all.
 
-**Limit.** A stream in which no pull ever became visible is not in any check.
+That missed each stream in which no pull had become visible. So all streams are sent after all, in pages that the node confirms: about 30 bytes a stream for each boot.
 
 **Test.** `RestartRefusesNoPullOnceTheNewDiskHasHadAContact`. Before the fix, the same history failed on real processes.
 

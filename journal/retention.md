@@ -54,7 +54,10 @@ A later tester delayed the deletion record of `--keep 1` in a proxy, and deleted
 looking at it. A catalog that lacked another gateway's deletion had the same effect in principle. Now each attempt to append first confirms that the catalog, which has just applied the log, still lists the kept files.
 Otherwise the streams of that batch are examined again. That costs no request to the store.
 
-## Symbolic links
+## The same for shards
 
-A deduplication tool can replace a kept file with a link to an older one. Not counting that file is not enough: the next one would count, and the target behind it would expire.
-So a link in any file that stays ends the pruning of its stream, until the link itself expires. That costs one local directory listing for each such file, and was not timed. A link from another stream is not seen.
+`prune shards/` had the same race, and a test left no shard. Their tombstones have no order, so each deletion of shards now appends a record to the deletion log, after it has finished the previous one and confirmed its kept shards.
+The first version put the entries into that record. A restored backup then applied a deletion that the backup had deliberately deferred, so the record names a key below `shard_deletions/`, which no backup copies.
+A store that is too full for those records deletes without them, and only confirms first.
+
+[Symbolic links](symbolic-links.md) have their own entry.

@@ -21,4 +21,4 @@ stream that has only those still has a `latest`. A recovered file competes too: 
 **The flag must outlive its record.** A tester who had not written the change found two histories in which `prune --keep 1` still deleted the newer file.
 In one, the store lost the unproven file, and its satellite supplied it again: that decision bypasses the stream's order, and had no flag. It now takes the flag
 from the chain's verdict. In the other, the store and the gateway lost the record, and the satellite reported the outcome, but no final notice had told it the flag. The notice now has it.
-A satellite of 0.4.0 ignores that field, so the second history remains for it. `test_order_stays_unproven_*` failed on both before the fix.
+A satellite of 0.4.0 ignores that field, so a restatement also takes the flag from the chain's verdict. `test_order_stays_unproven_*` failed on both before the fix.

@@ -9,7 +9,7 @@ import threading
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
 from archive_cluster import copy_path, remove_path
-from command_support import open_connection, push_path, send_request
+from command_support import open_connection, push_path, send_request, write_random_file
 from lab_support import wait_until
 from s3_support import BUCKET, FaultyProxy
 from test_store_restore import publish_without_telling_the_node, refuse_writes
@@ -20,9 +20,13 @@ KEY = "objects/sat-01/s/00000001/bbbb"
 on_directory_store = pytest.mark.parametrize("cluster", ["directory"], indirect=True)
 
 
+def read_counter(cluster, node, name):
+    metrics = send_request(open_connection(cluster, node), "GET", "/metrics")[1].decode()
+    return float(re.search(rf"^obt_{name}_total (\S+)", metrics, re.MULTILINE)[1])
+
+
 def count_repair_bytes(cluster):
-    metrics = send_request(open_connection(cluster, "sat-01"), "GET", "/metrics")[1].decode()
-    return float(re.search(r"^obt_repair_bytes_total (\S+)", metrics, re.MULTILINE)[1])
+    return read_counter(cluster, "sat-01", "repair_bytes")
 
 
 def is_released(cluster, transfer):
@@ -230,3 +234,36 @@ def test_satellite_keeps_a_directory_whose_members_are_changed_with_equal_times(
     cluster.start_nodes("sat-01")
     wait_until(lambda: is_released(cluster, transfer) or "release_blocked" in cluster.list_problem_kinds())
     assert not is_released(cluster, transfer)
+
+
+@pytest.mark.parametrize("cluster", ["s3"], indirect=True)
+def test_spill_that_another_gateway_has_removed_is_no_corruption(cluster, tmp_path):
+    is_reading, is_removed, may_read_log = threading.Event(), threading.Event(), threading.Event()
+
+    def delay_reads(request, body):
+        if request.command == "GET" and "/spill/archive-1/" in request.path.split("?")[0]:
+            is_reading.set()
+            is_removed.wait(60)
+        elif "/records/" in request.path and is_removed.is_set():
+            may_read_log.wait(60)
+
+    cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21, "archive-2": 22})
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(text.replace("id = 21\n", "id = 21\nstorage_bytes = 100000\n"))
+    cluster.start_nodes(*cluster.nodes)
+    cluster.publish_file("a")
+    cluster.kill_nodes("archive-2")
+    with FaultyProxy(cluster.minio.port, [None]) as proxy:
+        refuse_writes(cluster, proxy, lambda _: False)
+        proxy.intercept_request = delay_reads
+        transfer = push_path(cluster, write_random_file(tmp_path / "spilled", 1_000_000), stream="s")
+        assert is_reading.wait(60)
+        cluster.processes["archive-1"].send_signal(signal.SIGSTOP)
+        cluster.start_nodes("archive-2")
+        wait_until(lambda: not list(cluster.store.glob("spill/archive-1/*")))
+        is_removed.set()
+        cluster.processes["archive-1"].send_signal(signal.SIGCONT)
+        wait_until(lambda: cluster.get_status(transfer)["custody_bytes"] < 1_000_000)
+        may_read_log.set()
+        cluster.wait_for_file(transfer)
+        assert read_counter(cluster, "archive-1", "corrupt_bytes") == 0

@@ -585,16 +585,20 @@ def test_orbital_node_learns_of_a_deletion_and_of_the_restore_that_undoes_it(clu
     wait_until(lambda: not cluster.get_status(deleted, "sat-01")["is_deleted"])
 
 
+def create_write_refuser(is_full):
+    return lambda request, body: (
+        request.create_response(507, "<Error><Code>XMinioStorageFull</Code></Error>")
+        if request.command == "PUT" and is_full(request)
+        else None
+    )
+
+
 def refuse_writes(cluster, proxy, is_full):
     """Restarts the gateway behind `proxy`, which answers as a full store while is_full(request) is true."""
     cluster.kill_nodes("archive-1")
     text = cluster.cluster_file.read_text()
     cluster.cluster_file.write_text(text.replace(f':{cluster.minio.port}"', f':{proxy.server_port}"'))
-    proxy.intercept_request = lambda request, body: (
-        request.create_response(507, "<Error><Code>XMinioStorageFull</Code></Error>")
-        if request.command == "PUT" and is_full(request)
-        else None
-    )
+    proxy.intercept_request = create_write_refuser(is_full)
     cluster.start_nodes("archive-1")
 
 
@@ -644,9 +648,11 @@ def test_full_store_with_an_unfinished_batch_serves_ls_and_get(cluster, has_rese
         cluster.submit_file("b")
         assert is_commit_refused.wait(60)
         cluster.kill_nodes("archive-1")
-        if not has_reserve:  # As in a store that an earlier release has filled.
+        if has_reserve:
+            proxy.intercept_request = create_full_store_interceptor(cluster.store)
+        else:  # As in a store that an earlier release has filled.
             remove_path(cluster.store / "reserve")
-        proxy.intercept_request = create_full_store_interceptor(cluster.store)
+            proxy.intercept_request = create_write_refuser(lambda _: True)
         cluster.start_nodes("archive-1")
         wait_until(lambda: "store_unavailable" in cluster.list_problem_kinds())
         assert cluster.list_files() == ({1: "a", 2: "b"} if has_reserve else {1: "a"})

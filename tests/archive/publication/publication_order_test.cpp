@@ -227,8 +227,10 @@ TEST_F(PublicationOrderTest, RestatedOutcomeOfAnAdoptedChainHasNoProvenOrder) {
   TestTransfer newer = make_push_after_wipe(10, 1);
   newer.manifest.lineage = {{{2}}};
   deliver_transfers({newer});
-  gateway->publisher->get_node(kOrbitalNode).exchange_lineage({{kFirstChain}});
   deliver_transfers({make_transfer(1, 0)});
+  gateway->publisher->get_node(kOrbitalNode).exchange_lineage({{kFirstChain}, {{3}, {ChainId{2}}}});
+  scheduler.run_for(1s);
+  ASSERT_THAT(gateway->list_visible_numbers(), ElementsAre(10, 1));
   PublicationOutcome outcome = gateway->outcomes.extract({1, 0}).mapped();
   ASSERT_TRUE(std::exchange(outcome.is_order_unproven, false));
   gateway->publisher->get_node(kOrbitalNode).restate_outcomes({outcome}, [] {});
