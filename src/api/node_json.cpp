@@ -31,6 +31,7 @@ Json describe_node_state(const FleetView& fleet, NodeId node, const NodeSummary*
   document["key_id"] = summary->version.empty() ? Json() : Json(format_hex(summary->key_id));
   for (const KeyId& id : summary->accepted_key_ids) document["accepted_key_ids"].push_back(format_hex(id));
   if (summary->public_keys_id) document["public_keys_id"] = format_hex(*summary->public_keys_id);
+  if (fleet.roles.at(node) == Role::kOrbital) document["encrypts_payloads"] = summary->encrypts_pushes;
   document["plan_version"] = summary->plan_version;
   document["has_current_plan"] = summary->plan_version == fleet.snapshot.plan->get_version();
   return document;

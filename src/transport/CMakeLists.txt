@@ -1,1 +1,1 @@
-add_layer(transport LAYERS format LIBRARIES $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:IPSec_MB>)
+add_layer(transport LAYERS format)

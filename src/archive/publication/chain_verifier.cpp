@@ -1,18 +1,8 @@
 #include "archive/publication/chain_verifier.h"
 
-#include "archive/publication/spilled_payload.h"
 #include "format/manifest/hash_chain.h"
 
 namespace obt {
-namespace {
-
-// A restore can remove any of a payload's spilled chunks, and a chunk can be as short as one segment.
-std::uint64_t get_discard_unit_bytes(const PayloadReader& reader) {
-  const auto* payload = dynamic_cast<const SpilledPayload*>(&reader);
-  return payload != nullptr ? payload->get_descriptor().segment_bytes : kMaximumSegmentBytes;
-}
-
-}  // namespace
 
 ChainVerifier::ChainVerifier(const Content& content)
     : payload_bytes_(content.payload_bytes),
@@ -46,7 +36,10 @@ IntervalSet ChainVerifier::get_corrupt_ranges() const {
 std::optional<Fragment> ChainVerifier::read_valid_fragment(PayloadReader& reader, Range range) const {
   try {
     Fragment fragment = reader.read_fragment(range);
-    if (fragment.descriptor.size_bytes == payload_bytes_ && verify_fragment(fragment)) return fragment;
+    // The checksums of an encrypted fragment prove nothing about the digest.
+    if (fragment.descriptor.size_bytes == payload_bytes_ && !fragment.descriptor.is_encrypted &&
+        verify_fragment(fragment))
+      return fragment;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kMalformedData && error.get_code() != ErrorCode::kNotFound) throw;
   }
@@ -55,7 +48,7 @@ std::optional<Fragment> ChainVerifier::read_valid_fragment(PayloadReader& reader
 
 void ChainVerifier::record_corrupt_segments(PayloadReader& reader, Range range) {
   IntervalSet segments;
-  const std::uint64_t unit_bytes = get_discard_unit_bytes(reader);
+  const std::uint64_t unit_bytes = reader.get_discard_unit_bytes();
   for (std::uint64_t offset = range.begin; offset < range.end; offset += unit_bytes) {
     const Range segment{offset, std::min(offset + unit_bytes, range.end)};
     if (!read_valid_fragment(reader, segment)) segments.add_range(segment);

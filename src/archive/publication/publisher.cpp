@@ -138,9 +138,8 @@ void Publisher::supply_from_payload(const TransferId& id, const TransferId& sour
   StreamPublisher* stream = find_stream(id);
   if (!stream || !find_stream(source_id)) return;
   stream->set_source(
-      id,
-      ForeignPayload{store.open_reader(source_id),
-                     std::make_shared<Content>(*find_stream(source_id)->get_manifest(source_id).content)});
+      id, ForeignPayload{store.open_reader(source_id),
+                         std::make_shared<Manifest>(find_stream(source_id)->get_manifest(source_id))});
   context_->supplied_transfers[source_id].insert(id);
 }
 

@@ -7,6 +7,7 @@
 #include "custody/order/lineage.h"
 #include "custody/order/stream_cursor.h"
 #include "custody/store/custody_store.h"
+#include "format/manifest/payload_cipher.h"
 
 namespace obt {
 
@@ -62,6 +63,10 @@ class PublisherClient {
   // The staging of `id`, or without it the node's log, is retried after `error`; or with nullopt works again.
   virtual void handle_store_error(NodeId /*orbital_node*/, const std::optional<TransferId>& /*id*/,
                                   const std::optional<Error>& /*error*/) {}
+  // For a manifest with `encryption`. Throws, with the cause, while the node lacks the secret.
+  virtual std::shared_ptr<const PayloadCipher> create_cipher(const Manifest& manifest) const {
+    throw Error(ErrorCode::kUnavailable, "transfer {} is encrypted", to_string(manifest.id));
+  }
 
   // An inbox needs none of the remaining methods.
 

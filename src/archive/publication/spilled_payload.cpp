@@ -9,6 +9,7 @@ namespace obt {
 namespace {
 
 constexpr std::size_t kConcurrentChunkReadCount = 2;  // For each of up to 40 staging jobs.
+constexpr std::string_view kEncryptedChunkSuffix = ".encrypted";
 
 struct ChunkRecord {
   ChainState begin_state{};
@@ -40,7 +41,11 @@ struct ChunkRecord {
 
 std::optional<SpillChunk> parse_chunk_name(const std::string& name) {
   try {
-    const auto chunk = decode_value<SpillChunk>(parse_hex(name));
+    const bool is_encrypted = name.ends_with(kEncryptedChunkSuffix);
+    auto chunk = decode_value<SpillChunk>(
+        parse_hex(name.substr(0, name.size() - (is_encrypted ? kEncryptedChunkSuffix.size() : 0))),
+        FieldLayout::kVersion1);
+    chunk.descriptor.is_encrypted = is_encrypted;
     if (is_valid_fragment_range(chunk.descriptor, chunk.get_range())) return chunk;
   } catch (const Error& error) {
     spdlog::warn("ignoring the spill record {}: {}", escape_text(name), error.what());
@@ -49,7 +54,8 @@ std::optional<SpillChunk> parse_chunk_name(const std::string& name) {
 }
 
 std::string SpillChunk::format_key(const std::string& parent_key) const {
-  return fmt::format("{}/{}", parent_key, format_hex(encode_value(*this)));
+  return fmt::format("{}/{}{}", parent_key, format_hex(encode_value(*this, FieldLayout::kVersion1)),
+                     descriptor.is_encrypted ? kEncryptedChunkSuffix : "");
 }
 
 bool SpilledPayload::write_chunk(const SpillChunk& chunk, std::span<Fragment> fragments) const {
@@ -88,7 +94,10 @@ Fragment SpilledPayload::read_fragment(Range range) {
     record.append_states(slice, offset == range.begin);
     std::copy_n(slice.data.data(), slice.data.size(), bytes.data() + (offset - range.begin));
   }
-  return record.make_fragment(descriptor_, range.begin, bytes);
+  Fragment fragment = record.make_fragment(descriptor_, range.begin, bytes);
+  // The checksums of the records have covered these bytes and states.
+  if (descriptor_.is_encrypted) fragment.checksums = compute_segment_checksums(fragment);
+  return fragment;
 }
 
 Fragment SpilledPayload::read_chunk(const SpillChunk& chunk) const {

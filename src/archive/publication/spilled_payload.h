@@ -38,6 +38,8 @@ class SpilledPayload final : public PayloadReader {
 
   Fragment read_fragment(Range range) override;
   std::optional<Path> get_file_path() const override { return std::nullopt; }
+  // A restore can remove any of the chunks, and a chunk can be as short as one segment.
+  std::uint64_t get_discard_unit_bytes() const override { return descriptor_.segment_bytes; }
 
  private:
   Fragment read_chunk(const SpillChunk& chunk) const;

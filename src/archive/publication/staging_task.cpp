@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/publication/decrypting_reader.h"
 #include "archive/publication/gateway_store.h"
 #include "archive/publication/part_writer.h"
 #include "base/core/rounding.h"
@@ -28,6 +29,11 @@ void check_sequence_is_free(ObjectStore& store, const Path& key) {
   }
 }
 
+const Manifest& get_source_manifest(const Manifest& manifest, const StagingSource& source) {
+  const auto* payload = std::get_if<ForeignPayload>(&source);
+  return payload != nullptr ? *payload->manifest : manifest;
+}
+
 }  // namespace
 
 StagingTask::StagingTask(PublisherContext& context, const StagingTarget& target, const Manifest& manifest,
@@ -38,8 +44,7 @@ StagingTask::StagingTask(PublisherContext& context, const StagingTarget& target,
       is_small_upload_(object_store_.is_remote() && manifest.content->size_bytes <= kMaximumSmallObjectBytes),
       queue_(is_small_upload_ ? context.small_upload_queue : context.bulk_queue),
       descriptor_{target.key, manifest.content->sha256, manifest.content->is_directory},
-      content_(std::holds_alternative<ForeignPayload>(source) ? *std::get<ForeignPayload>(source).content
-                                                              : *manifest.content),
+      content_(*get_source_manifest(manifest, source).content),
       bases_(object_store_, target.visible_prefix, manifest.stream),
       retained_sequence_(manifest.content->can_be_base && manifest.content->size_bytes > 0 &&
                                  !context.is_inbox
@@ -59,13 +64,23 @@ StagingTask::StagingTask(PublisherContext& context, const StagingTarget& target,
       retry_callback_(std::move(retry_callback)),
       verifier_(content_) {
   if (!std::holds_alternative<Path>(source_)) unverified_ranges_.add_range({0, content_.payload_bytes});
-  is_batched_ = !object_store_.is_remote() && std::holds_alternative<TransferId>(source_) &&
+  create_cipher(get_source_manifest(manifest, source_));
+  is_batched_ = !error_ && !object_store_.is_remote() && std::holds_alternative<TransferId>(source_) &&
                 std::max(content_.size_bytes, content_.payload_bytes) <= kMaximumBatchedBytes &&
                 content_.size_bytes > 0 && !content_.is_directory && !content_.base &&
                 retained_sequence_ == 0 && is_published_key(descriptor_.key) &&
                 content_.compression != Compression::kZstd &&
                 get_readable_ranges().contains_range({0, content_.payload_bytes});
   if (!is_batched_) staging_name_ = object_store_.create_staging_name();
+}
+
+void StagingTask::create_cipher(const Manifest& manifest) {
+  if (!manifest.encryption || std::holds_alternative<Path>(source_) || content_.payload_bytes == 0) return;
+  try {
+    cipher_ = context_.client.create_cipher(manifest);
+  } catch (const Error& error) {
+    error_ = error;
+  }
 }
 
 void StagingTask::start_jobs() {
@@ -122,6 +137,7 @@ bool StagingTask::needs_diagnosis() const {
 }
 
 void StagingTask::start_first_job() {
+  if (error_) return submit_job(JobKind::kRequest, Phase::kParts, [] {});  // The callback must be deferred.
   const bool is_payload_complete = get_readable_ranges().contains_range({0, content_.payload_bytes});
   // A resent base replaces an unreadable one, which may be the last copy until the payload is complete.
   if (is_resent_base_ && !is_payload_complete) return;
@@ -417,10 +433,11 @@ void StagingTask::discard_staging() {
 }
 
 std::shared_ptr<PayloadReader> StagingTask::open_reader() const {
-  if (const auto* payload = std::get_if<ForeignPayload>(&source_)) return payload->reader;
+  if (const auto* payload = std::get_if<ForeignPayload>(&source_))
+    return create_decrypting_reader(payload->reader, cipher_);
   const auto* id = std::get_if<TransferId>(&source_);
   if (!id || environment_.store.get_durable_ranges(*id).empty()) return nullptr;
-  return environment_.store.open_reader(*id);
+  return create_decrypting_reader(environment_.store.open_reader(*id), cipher_);
 }
 
 // Returns false if the payload needs a base that the store lacks.

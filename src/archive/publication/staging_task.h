@@ -13,7 +13,7 @@ namespace obt {
 // The complete payload of another transfer of the same file, which may be encoded differently.
 struct ForeignPayload {
   std::shared_ptr<PayloadReader> reader;
-  std::shared_ptr<const Content> content;
+  std::shared_ptr<const Manifest> manifest;
   bool may_be_linked = false;  // No other file is published from it.
 };
 
@@ -98,6 +98,7 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   void start_listed_jobs(std::deque<BlockingJob>& jobs);
   void report_result(const StagingResult& result);
   void discard_staging();
+  void create_cipher(const Manifest& manifest);
   std::shared_ptr<PayloadReader> open_reader() const;
 
   // These run on worker threads.
@@ -130,6 +131,7 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   Callback callback_;  // Empty once cancelled.
   const RetryCallback retry_callback_;
   ChainVerifier verifier_;
+  std::shared_ptr<const PayloadCipher> cipher_;  // Of an encrypted source.
   Phase phase_ = Phase::kBegin;
   IntervalSet unverified_ranges_;  // Of the payload, by verifier_.
   std::size_t job_count_ = 0;      // It includes the steps that wait for a retry.

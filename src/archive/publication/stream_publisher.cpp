@@ -13,6 +13,16 @@ constexpr std::size_t kMaximumLocalProposals = 256;
 constexpr std::size_t kMaximumRemoteProposals = 32;
 constexpr int kMaximumSkippedObstacles = 64;
 
+// The log keeps them as plaintext, so that `obt verify` needs no key. Nothing verifies a logged signature.
+void decrypt_slice_states(const PublisherClient& client, Manifest& manifest) {
+  if (!manifest.encryption || manifest.encryption->slice_states.empty()) return;
+  try {
+    manifest.content->slice_states = client.create_cipher(manifest)->transform_slice_states(
+        std::exchange(manifest.encryption->slice_states, {}));
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): they are only a hint.
+  }
+}
+
 }  // namespace
 
 StreamPublisher::StreamPublisher(PublisherContext& context, NodeLogState& node, StreamCursor& cursor,
@@ -90,7 +100,10 @@ void StreamPublisher::add_manifest(const Manifest& manifest) {
   } else if (transfer.manifest == manifest) {
     return;
   }
-  if (is_new || (transfer.manifest.content && transfer.manifest.content != manifest.content)) {
+  // A push that is sealed again keeps its ciphertext.
+  const bool has_other_ciphertext = context_.is_inbox && transfer.manifest.encryption != manifest.encryption;
+  if (is_new || (transfer.manifest.content &&
+                 (transfer.manifest.content != manifest.content || has_other_ciphertext))) {
     transfer.is_failed = false;
     transfer.source = manifest.id;
     reset_staging(transfer);
@@ -394,8 +407,10 @@ Proposal StreamPublisher::make_proposal(const Candidate& candidate) const {
   Proposal proposal{{transfer.manifest, candidate.kind, candidate.sequence,
                      context_.environment.loop.get_wall_time(), has_object && candidate.is_order_unproven},
                     has_object ? transfer.object : std::nullopt};
-  if (has_object && transfer.manifest.direction == Direction::kPush)
+  if (has_object && transfer.manifest.direction == Direction::kPush) {
     proposal.decision.fingerprint = compute_fingerprint_value(transfer.object->receipt);
+    decrypt_slice_states(context_.client, proposal.decision.manifest);
+  }
   return proposal;
 }
 

@@ -63,7 +63,8 @@ bool StreamPublisher::is_source_complete(const Transfer& transfer) const {
 bool StreamPublisher::can_stage(const Transfer& transfer) const {
   if (!transfer.manifest.content || transfer.is_failed) return false;
   if (is_source_complete(transfer)) return true;
-  return (context_.object_store.is_remote() ||
+  // Any other payload becomes its file by a hard link, once it is complete.
+  return (context_.object_store.is_remote() || transfer.manifest.encryption ||
           transfer.manifest.content->compression == Compression::kBlocks) &&
          context_.environment.store.get_durable_ranges(transfer.manifest.id).count_bytes() >=
              kMinimumPartBytes;

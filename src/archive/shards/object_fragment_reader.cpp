@@ -18,7 +18,7 @@ ObjectFragmentReader::ObjectFragmentReader(ObjectStore& store, const Content& co
 
 Fragment ObjectFragmentReader::read_fragment(const PayloadDescriptor& descriptor, Range range) {
   OBT_CHECK(descriptor.size_bytes == content_.payload_bytes && is_valid_fragment_range(descriptor, range));
-  Fragment fragment{descriptor, range.begin, Buffer::allocate(range.size())};
+  Fragment fragment{describe_plaintext(descriptor), range.begin, Buffer::allocate(range.size())};
   const std::lock_guard lock(mutex_);
   for (std::uint64_t offset = range.begin; offset < range.end;) {
     const Block& block = get_block(offset / kBlockBytes);

@@ -152,7 +152,7 @@ Fragment read_located_fragment(ObjectStore& store, const LocationRecord& locatio
     return boundary < content.payload_bytes ? read_chain_state(store, location, boundary)
                                             : content.payload_sha256;
   };
-  Fragment fragment{descriptor, range.begin, Buffer::allocate(range.size())};
+  Fragment fragment{describe_plaintext(descriptor), range.begin, Buffer::allocate(range.size())};
   store.run_jobs(std::to_array<BlockingJob>({
       [&] { read_located_range(store, location, range.begin, fragment.data.get_view()); },
       [&] { fragment.begin_state = read_state(range.begin); },

@@ -37,6 +37,9 @@ struct NodeSummary {
   std::vector<NodeId> omitted_push_stations;
   std::vector<NodeId> omitted_pull_stations;
   std::uint32_t payload_version = 0;  // From an orbital node: the highest PayloadVersion that it decodes.
+  bool encrypts_pushes = false;       // From an orbital node: it knows a payload key.
+  // From an orbital node. A receiver never resets it, because a station can replay a report of release 0.4.0.
+  bool decrypts_payloads = false;
   // The node that received the summary sets the remaining members.
   std::optional<Duration> clock_offset;  // Positive if the clock is ahead of the receiver's.
 
@@ -44,7 +47,7 @@ struct NodeSummary {
   OBT_FIELDS(node, update_time, plan_version, capacity_bytes, used_bytes, evictable_bytes, push_backlog_bytes,
              pull_backlog_bytes, problems, version, key_id, growth_bytes_per_second, push_totals, is_draining,
              clock_offset, accepted_key_ids, public_keys_id, omitted_push_stations, omitted_pull_stations,
-             payload_version)
+             payload_version, encrypts_pushes, decrypts_payloads)
 };
 
 }  // namespace obt

@@ -40,6 +40,23 @@ std::vector<PublicKey> select_node_keys(const std::vector<KeyRecord>& records, b
   return keys;
 }
 
+// Keys from release 0.4.0 have no payload key.
+std::vector<KeyPair> load_payload_keys(const Path& path, const std::vector<PublicKey>& public_keys) {
+  std::vector<KeyPair> keys;
+  std::error_code error;
+  if (std::filesystem::exists(path, error) || error) {
+    for (const KeyRecord& record : read_secret_keys(path)) keys.emplace_back(record.key);
+  }
+  if (!public_keys.empty() && std::ranges::count(keys, public_keys.front(), &KeyPair::get_public_key) == 0) {
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        "{} lacks payload key {}, with which orbital nodes encrypt; copy the node's whole key directory "
+        "from where `obt keygen` ran",
+        path.string(), format_hex(derive_key_id(public_keys.front())));
+  }
+  return keys;
+}
+
 }  // namespace
 
 void check_private_file(const Path& path) {
@@ -59,10 +76,13 @@ void check_private_file(const Path& path) {
 
 Path get_authority_path(const ClusterConfig& cluster) { return cluster.key_directory / "api_ca.pem"; }
 
+Path get_payload_keys_path(const ClusterConfig& cluster) { return cluster.key_directory / "payload_keys"; }
+
 KeyPaths get_key_paths(const ClusterConfig& cluster, const NodeConfig& node) {
   const Path directory = cluster.key_directory / node.name;
   return {directory / "secret_keys",         directory / "public_keys", directory / "api_token",
-          directory / "api_certificate.pem", directory / "api_key.pem", directory / "api_ca.pem"};
+          directory / "api_certificate.pem", directory / "api_key.pem", directory / "api_ca.pem",
+          directory / "payload_keys"};
 }
 
 std::string format_key_records(const std::vector<KeyRecord>& records) {
@@ -89,7 +109,10 @@ std::vector<KeyRecord> read_key_records(const Path& path) {
 }
 
 std::vector<KeyRecord> read_secret_keys(const ClusterConfig& cluster, const NodeConfig& node) {
-  const Path path = get_key_paths(cluster, node).secret_keys;
+  return read_secret_keys(get_key_paths(cluster, node).secret_keys);
+}
+
+std::vector<KeyRecord> read_secret_keys(const Path& path) {
   check_private_file(path);
   std::vector<KeyRecord> records = read_key_records(path);
   if (std::ranges::count(records, KeyState::kActive, &KeyRecord::state) != 1) {
@@ -121,6 +144,10 @@ KeySet load_key_set(const ClusterConfig& cluster, const NodeConfig& node) {
                 "node, or the id changed since `obt keygen`",
                 path.string(), node.name, node.id);
   }
+  if (node.role == Role::kArchive) {
+    keys.payload_keys =
+        load_payload_keys(get_key_paths(cluster, node).payload_keys, keys.list_public_keys(kPayloadKeyOwner));
+  }
   return keys;
 }
 
@@ -139,8 +166,8 @@ std::string load_api_token(const ClusterConfig& cluster, const NodeConfig& node)
 void sync_key_files(FileSystem& file_system, const ClusterConfig& cluster, const NodeConfig& node) {
   const KeyPaths paths = get_key_paths(cluster, node);
   try {
-    for (const Path& path :
-         {paths.secret_keys, paths.public_keys, paths.api_token, paths.api_certificate, paths.api_key}) {
+    for (const Path& path : {paths.secret_keys, paths.public_keys, paths.api_token, paths.api_certificate,
+                             paths.api_key, paths.payload_keys}) {
       if (file_system.get_status(path))
         file_system.open_file(path, OpenMode::kRead, CacheMode::kBuffered)->sync_data();
     }

@@ -24,16 +24,19 @@ struct KeyPaths {
   Path api_certificate;
   Path api_key;
   Path api_authority;  // A copy of get_authority_path().
+  Path payload_keys;   // Gateways only: a copy of get_payload_keys_path().
 };
 
 KeyPaths get_key_paths(const ClusterConfig& cluster, const NodeConfig& node);
 Path get_authority_path(const ClusterConfig& cluster);  // The certificate that API clients trust.
+Path get_payload_keys_path(const ClusterConfig& cluster);
 std::string format_key_records(const std::vector<KeyRecord>& records);
 KeyId compute_public_keys_id(const std::vector<KeyRecord>& records);  // A digest of a public_keys file.
 
 // These throw an Error that names the file and the remedy. A secret that other users can access is refused.
 void check_private_file(const Path& path);
 std::vector<KeyRecord> read_key_records(const Path& path);  // Sorted by node, then by state.
+std::vector<KeyRecord> read_secret_keys(const Path& path);
 std::vector<KeyRecord> read_secret_keys(const ClusterConfig& cluster, const NodeConfig& node);
 KeySet load_key_set(const ClusterConfig& cluster, const NodeConfig& node);
 std::string load_api_token(const ClusterConfig& cluster, const NodeConfig& node);

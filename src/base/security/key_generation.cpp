@@ -57,6 +57,25 @@ class KeyDirectory {
     return true;
   }
 
+  // Pushes that only stations hold may need any earlier key, so a gateway's copy replaces a lost original.
+  void ensure_payload_keys() {
+    const Path path = get_payload_keys_path(cluster_);
+    if (has_content(path)) return;
+    std::vector<KeyRecord> records;
+    for (const NodeConfig& node : cluster_.nodes) {
+      const Path copy_path = get_key_paths(cluster_, node).payload_keys;
+      if (records.empty() && has_content(copy_path)) records = read_secret_keys(copy_path);
+    }
+    if (records.empty()) records = {{kPayloadKeyOwner, KeyState::kActive, draw_secret()}};
+    write_private_file(path, format_key_records(records));
+  }
+
+  void edit_payload_keys(const std::function<bool(std::vector<KeyRecord>&)>& edit) {
+    const Path path = get_payload_keys_path(cluster_);
+    std::vector<KeyRecord> records = read_secret_keys(path);
+    if (edit(records)) write_private_file(path, format_key_records(records));
+  }
+
   void update_certificate(const NodeConfig& node) {
     const KeyPaths paths = get_key_paths(cluster_, node);
     const CertifiedKey authority = ensure_authority();
@@ -67,8 +86,7 @@ class KeyDirectory {
       write_private_file(paths.api_key, server.private_key);
       write_private_file(paths.api_certificate, server.certificate);
     }
-    if (read_text(paths.api_authority) != authority.certificate)
-      write_private_file(paths.api_authority, authority.certificate);
+    update_file(paths.api_authority, authority.certificate);
   }
 
   // Applies `edit` to the secret keys of every node. It returns whether it changed them.
@@ -91,14 +109,21 @@ class KeyDirectory {
             {node.id, secret.state, is_public ? secret.key : KeyPair(secret.key).get_public_key()});
       }
     }
-    const std::string text = format_key_records(records);
+    ensure_payload_keys();
+    commit_files();
+    const std::vector<KeyRecord> payload_keys = read_secret_keys(get_payload_keys_path(cluster_));
+    records.insert(records.begin(),
+                   {kPayloadKeyOwner, KeyState::kActive, KeyPair(payload_keys.front().key).get_public_key()});
     bool has_changed = false;
     for (const NodeConfig& node : cluster_.nodes) {
-      const Path path = get_key_paths(cluster_, node).public_keys;
-      if (has_content(path) && as_text(read_whole_file(file_system_, path)) == text) continue;
-      write_private_file(path, text);
-      has_changed = true;
+      if (node.role == Role::kArchive)
+        has_changed |=
+            update_file(get_key_paths(cluster_, node).payload_keys, format_key_records(payload_keys));
     }
+    commit_files();  // A gateway refuses a list whose payload key it lacks.
+    const std::string text = format_key_records(records);
+    for (const NodeConfig& node : cluster_.nodes)
+      has_changed |= update_file(get_key_paths(cluster_, node).public_keys, text);
     commit_files();
     return has_changed;
   }
@@ -127,6 +152,13 @@ class KeyDirectory {
 
   std::string read_text(const Path& path) {
     return has_content(path) ? std::string(as_text(read_whole_file(file_system_, path))) : "";
+  }
+
+  // Returns whether the file had another content.
+  bool update_file(const Path& path, const std::string& text) {
+    if (read_text(path) == text) return false;
+    write_private_file(path, text);
+    return true;
   }
 
   CertifiedKey ensure_authority() {
@@ -176,6 +208,7 @@ bool stage_key(std::vector<KeyRecord>& records) {
 }
 
 bool activate_staged_key(std::vector<KeyRecord>& records) {
+  if (!has_staged_key(records)) return false;  // The payload key was created after the staging step.
   for (KeyRecord& record : records) {
     if (record.state == KeyState::kRetired) continue;
     record.state = record.state == KeyState::kStaged ? KeyState::kActive : KeyState::kPrevious;
@@ -208,6 +241,7 @@ RotationStep rotate_keys(const ClusterConfig& cluster, const DistributionChecker
         return has_staged_key(read_secret_keys(cluster, node));
       });
   if (is_staged && check_distribution) check_distribution(KeyState::kStaged);
+  directory.edit_payload_keys(is_staged ? activate_staged_key : stage_key);
   directory.edit_secret_keys(is_staged ? activate_staged_key : stage_key);
   return is_staged ? RotationStep::kActivated : RotationStep::kStaged;
 }

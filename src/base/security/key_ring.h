@@ -1,12 +1,15 @@
 // One node's secret keys and the public keys of the other nodes.
 #pragma once
 
+#include <optional>
+
 #include "base/core/bytes.h"
 #include "base/core/units.h"
 
 namespace obt {
 
 using PairKey = std::array<std::uint8_t, 32>;
+using PublicKey = std::array<std::uint8_t, 32>;
 using Signature = std::array<std::uint8_t, 64>;
 using MessageTag = std::array<std::uint8_t, 16>;
 using KeyId = std::array<std::uint8_t, 4>;  // The first bytes of a public key.
@@ -28,6 +31,18 @@ class KeyRing {
   virtual bool verify_retired_signature(NodeId /*signer*/, ByteView /*message*/,
                                         const Signature& /*signature*/) const {
     return false;
+  }
+
+  // The archive's payload keys. Every node knows the active one's public half, unless its keys are from
+  // release 0.4.0. Only gateways have the secrets, and the methods that need one return nullopt without it.
+  virtual std::optional<PublicKey> find_payload_public_key() const { return std::nullopt; }
+  virtual std::vector<KeyId> list_payload_key_ids() const { return {}; }  // Of its secrets, the active first.
+  virtual std::optional<PairKey> derive_payload_pair_key(const KeyId& /*key_id*/,
+                                                         const PublicKey& /*peer_key*/) const {
+    return std::nullopt;
+  }
+  virtual std::optional<PairKey> derive_file_secret(const KeyId& /*key_id*/, ByteView /*file_digest*/) const {
+    return std::nullopt;
   }
 };
 

@@ -11,6 +11,8 @@
 namespace obt {
 namespace {
 
+constexpr std::size_t kMaximumCachedPayloadPairKeys = 16384;  // Each orbital process needs one.
+
 KeyPair derive_seeded_key_pair(NodeId node, std::uint64_t seed) {
   KeySeed key_seed{};
   boost::endian::store_big_u64(key_seed.data(), seed);
@@ -48,15 +50,23 @@ std::optional<PairKey> KeyPair::derive_pair_key(const PublicKey& peer_key) const
   return compute_keyed_hash<PairKey>(shared_secret, {as_bytes("obt pair key 1"), lower_key, higher_key});
 }
 
+PairKey KeyPair::derive_file_secret(ByteView file_digest) const {
+  return compute_keyed_hash<PairKey>(secret_key_, {as_bytes("obt file secret 1"), file_digest});
+}
+
 void NodeKeyRing::replace_keys(KeySet keys) {
   OBT_CHECK(!keys.own_keys.empty());
   const std::lock_guard lock(mutex_);
   keys_ = std::move(keys);
+  const std::vector<PublicKey> payload_keys = keys_.list_public_keys(kPayloadKeyOwner);
+  payload_public_key_ = payload_keys.empty() ? std::nullopt : std::optional(payload_keys.front());
   pair_key_cache_.clear();
+  payload_pair_key_cache_.clear();
   ++generation_;
 }
 
 std::vector<PairKey> NodeKeyRing::get_pair_keys(NodeId peer) const {
+  if (peer == kPayloadKeyOwner) return {};
   const std::lock_guard lock(mutex_);
   if (const auto entry = pair_key_cache_.find(peer); entry != pair_key_cache_.end()) return entry->second;
   std::vector<PairKey> pair_keys;
@@ -94,7 +104,7 @@ Signature NodeKeyRing::sign_message(ByteView message) const {
 }
 
 bool NodeKeyRing::verify_signature(NodeId signer, ByteView message, const Signature& signature) const {
-  return is_signed_by_any(list_public_keys(signer), message, signature);
+  return signer != kPayloadKeyOwner && is_signed_by_any(list_public_keys(signer), message, signature);
 }
 
 bool NodeKeyRing::verify_retired_signature(NodeId signer, ByteView message,
@@ -115,6 +125,44 @@ std::vector<PublicKey> NodeKeyRing::list_retired_keys(NodeId node) const {
   return keys_.list_retired_keys(node);
 }
 
+std::optional<PublicKey> NodeKeyRing::find_payload_public_key() const {
+  const std::lock_guard lock(mutex_);
+  return payload_public_key_;
+}
+
+std::vector<KeyId> NodeKeyRing::list_payload_key_ids() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<KeyId> ids;
+  ids.reserve(keys_.payload_keys.size());
+  for (const KeyPair& key : keys_.payload_keys) ids.push_back(derive_key_id(key.get_public_key()));
+  return ids;
+}
+
+const KeyPair* NodeKeyRing::find_payload_key(const KeyId& key_id) const {
+  const auto key = std::ranges::find(
+      keys_.payload_keys, key_id, [](const KeyPair& pair) { return derive_key_id(pair.get_public_key()); });
+  return key == keys_.payload_keys.end() ? nullptr : &*key;
+}
+
+std::optional<PairKey> NodeKeyRing::derive_payload_pair_key(const KeyId& key_id,
+                                                            const PublicKey& peer_key) const {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = payload_pair_key_cache_.find({key_id, peer_key});
+      entry != payload_pair_key_cache_.end())
+    return entry->second;
+  const KeyPair* key = find_payload_key(key_id);
+  const std::optional<PairKey> pair_key = key != nullptr ? key->derive_pair_key(peer_key) : std::nullopt;
+  if (payload_pair_key_cache_.size() >= kMaximumCachedPayloadPairKeys) payload_pair_key_cache_.clear();
+  if (pair_key) payload_pair_key_cache_[{key_id, peer_key}] = *pair_key;
+  return pair_key;
+}
+
+std::optional<PairKey> NodeKeyRing::derive_file_secret(const KeyId& key_id, ByteView file_digest) const {
+  const std::lock_guard lock(mutex_);
+  const KeyPair* key = find_payload_key(key_id);
+  return key != nullptr ? std::optional(key->derive_file_secret(file_digest)) : std::nullopt;
+}
+
 KeySet create_seeded_key_set(NodeId self, std::uint64_t seed, int rotation_step) {
   using Seeds = std::vector<std::uint64_t>;
   const std::array<Seeds, 4> accepted_seeds{{{seed}, {seed, ~seed}, {~seed, seed}, {~seed}}};
@@ -130,6 +178,8 @@ KeySet create_seeded_key_set(NodeId self, std::uint64_t seed, int rotation_step)
               .list_retired_keys =
                   std::bind_front(list_keys, &seeds == &accepted_seeds.back() ? Seeds{seed} : Seeds{})};
   for (const std::uint64_t key_seed : seeds) keys.own_keys.push_back(derive_seeded_key_pair(self, key_seed));
+  for (const std::uint64_t key_seed : accepted_seeds.at(std::min(rotation_step, 2)))  // None is ever retired.
+    keys.payload_keys.push_back(derive_seeded_key_pair(kPayloadKeyOwner, key_seed));
   return keys;
 }
 

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <unordered_map>
 
@@ -11,7 +12,9 @@
 namespace obt {
 
 using KeySeed = std::array<std::uint8_t, 32>;
-using PublicKey = std::array<std::uint8_t, 32>;
+
+// The node id under which key files list the archive's payload key.
+inline constexpr NodeId kPayloadKeyOwner = kNoNode;
 
 inline KeyId derive_key_id(const PublicKey& key) { return {key[0], key[1], key[2], key[3]}; }
 
@@ -22,6 +25,7 @@ class KeyPair {
   const PublicKey& get_public_key() const { return public_key_; }
   Signature sign_message(ByteView message) const;
   std::optional<PairKey> derive_pair_key(const PublicKey& peer_key) const;  // nullopt for an invalid point.
+  PairKey derive_file_secret(ByteView file_digest) const;
 
  private:
   PublicKey public_key_{};
@@ -34,6 +38,8 @@ struct KeySet {
   std::function<std::vector<PublicKey>(NodeId)> list_public_keys;
   std::function<std::vector<PublicKey>(NodeId)> list_retired_keys;
   KeyId public_keys_id{};
+  std::vector<KeyPair>
+      payload_keys;  // Of a gateway: the active one, then all others that the archive has had.
 };
 
 class NodeKeyRing final : public KeyRing {
@@ -52,11 +58,20 @@ class NodeKeyRing final : public KeyRing {
   Signature sign_message(ByteView message) const override;
   bool verify_signature(NodeId signer, ByteView message, const Signature& signature) const override;
   bool verify_retired_signature(NodeId signer, ByteView message, const Signature& signature) const override;
+  std::optional<PublicKey> find_payload_public_key() const override;
+  std::vector<KeyId> list_payload_key_ids() const override;
+  std::optional<PairKey> derive_payload_pair_key(const KeyId& key_id,
+                                                 const PublicKey& peer_key) const override;
+  std::optional<PairKey> derive_file_secret(const KeyId& key_id, ByteView file_digest) const override;
 
  private:
+  const KeyPair* find_payload_key(const KeyId& key_id) const;  // Requires the lock.
+
   mutable std::mutex mutex_;
   KeySet keys_;
   mutable std::unordered_map<NodeId, std::vector<PairKey>> pair_key_cache_;
+  std::optional<PublicKey> payload_public_key_;
+  mutable std::map<std::pair<KeyId, PublicKey>, PairKey> payload_pair_key_cache_;
   std::atomic<std::uint64_t> generation_ = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "custody/ledger/custody_entry.h"
 
+#include "format/manifest/payload_secrets.h"
+
 namespace obt {
 
 void PeerProgress::resolve_ranges(const IntervalSet& ranges) {
@@ -17,6 +19,23 @@ const PeerProgress& CustodyEntry::get_progress(NodeId peer) const {
 const Content* CustodyEntry::find_content() const {
   if (manifest && manifest->content) return &*manifest->content;
   return announced_content ? &*announced_content : nullptr;
+}
+
+const PayloadEncryption* CustodyEntry::find_encryption() const {
+  const auto& encryption = manifest && manifest->content ? manifest->encryption : announced_encryption;
+  return encryption ? &*encryption : nullptr;
+}
+
+std::shared_ptr<const PayloadCipher> CustodyEntry::create_cipher(const KeyRing& keys) const {
+  const PayloadEncryption* encryption = find_encryption();
+  if (encryption == nullptr) return nullptr;
+  const Content& content = *find_content();
+  std::optional<PayloadSecret> secret = payload_secret;
+  if (!secret) {
+    secret = direction == Direction::kPush ? open_push_secret(*manifest, keys)
+                                           : derive_pull_secret(content, *encryption, keys);
+  }
+  return secret ? std::make_shared<PayloadCipher>(*secret, content.payload_sha256) : nullptr;
 }
 
 IntervalSet CustodyEntry::get_single_copy_ranges(IntervalSet held_ranges) const {

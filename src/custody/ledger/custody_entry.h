@@ -2,6 +2,7 @@
 #pragma once
 
 #include "format/manifest/manifest.h"
+#include "format/manifest/payload_cipher.h"
 
 namespace obt {
 
@@ -71,6 +72,8 @@ struct CustodyEntry {
   PayloadTag payload_tag = 0;        // Of a pull: the payload to which all ranges in this entry belong.
   std::optional<Manifest> manifest;  // Of a push, or the request of a pull.
   std::optional<Content> announced_content;  // By the source of the payload, if it did not sign `manifest`.
+  std::optional<PayloadEncryption> announced_encryption;  // With announced_content.
+  std::optional<PayloadSecret> payload_secret;            // Only on the orbital node.
   std::map<NodeId, PeerProgress> peers;
 
   std::map<RecordSection, Bytes> sections;  // Empty except while the record is read or written.
@@ -100,6 +103,9 @@ struct CustodyEntry {
 
   const PeerProgress& get_progress(NodeId peer) const;  // Empty for an unknown peer.
   const Content* find_content() const;
+  const PayloadEncryption* find_encryption() const;  // From the same manifest as the content.
+  // Null for a payload that is not encrypted, and if this node lacks the secret.
+  std::shared_ptr<const PayloadCipher> create_cipher(const KeyRing& keys) const;
   std::uint64_t get_manifest_revision() const { return manifest ? manifest->revision : 0; }
   // Whether its manifest announces a final state, so that no payload needs to move.
   bool is_closed() const { return manifest && is_final(manifest->state); }
@@ -122,7 +128,7 @@ struct CustodyEntry {
 
   OBT_FIELDS(id, orbital_node, direction, descriptor, manifest, peers, sections, idempotency_key,
              submission_index, is_abandonment_requested, requested_priority, payload_tag, is_admitted,
-             has_admitted_reservation, neighbor_bytes)
+             has_admitted_reservation, neighbor_bytes, payload_secret)
 };
 
 // Reads a record of the custody table, of any version.

@@ -27,7 +27,11 @@ Ledger::Ledger(NodeContext& context) : context_(context) {
   // A fragment can become durable before the first checkpoint of its entry.
   for (const PayloadDescriptor& descriptor : context_.store.list_payloads()) {
     CustodyEntry* entry = ensure_entry(descriptor.id, descriptor.orbital_node, descriptor.direction);
-    if (entry != nullptr) entry->descriptor = descriptor;
+    if (entry == nullptr) continue;
+    entry->descriptor = descriptor;
+    // The source of a push stores its plaintext.
+    if (entry->direction == Direction::kPush && entry->orbital_node == context_.self)
+      entry->descriptor->is_encrypted = entry->find_encryption() != nullptr;
   }
   for (const auto& [id, entry] : entries_) raise_events(entry, kAllEntryEvents);
 }
@@ -98,16 +102,24 @@ bool Ledger::merge_manifest(CustodyEntry& entry, const Manifest& manifest) {
   return true;
 }
 
-void Ledger::announce_content(CustodyEntry& entry, const std::optional<Content>& content) {
+void Ledger::announce_content(CustodyEntry& entry, const std::optional<Content>& content,
+                              const std::optional<PayloadEncryption>& encryption) {
   entry.announced_content = content;
+  entry.announced_encryption = content ? encryption : std::nullopt;
   update_descriptor(entry);
 }
 
 void Ledger::update_descriptor(CustodyEntry& entry) {
   if (const Content* content = entry.find_content()) {
-    const PayloadDescriptor descriptor{entry.id, entry.orbital_node, entry.direction, content->payload_bytes,
-                                       content->segment_bytes};
-    const PayloadTag tag = entry.direction == Direction::kPull ? compute_payload_tag(*content) : 0;
+    const PayloadEncryption* encryption = entry.find_encryption();
+    const PayloadDescriptor descriptor{entry.id,
+                                       entry.orbital_node,
+                                       entry.direction,
+                                       content->payload_bytes,
+                                       content->segment_bytes,
+                                       encryption != nullptr};
+    const PayloadTag tag =
+        entry.direction == Direction::kPull ? compute_payload_tag(*content, encryption) : 0;
     // The signed manifest overrides a descriptor that came from a fragment.
     if (entry.descriptor && (entry.descriptor != descriptor || !are_tags_compatible(entry.payload_tag, tag)))
       entry.direction == Direction::kPull ? reset_payload(entry) : release_payload(entry);

@@ -33,7 +33,8 @@ class Ledger {
 
   // Keeps the newer of the known and the given manifest. Returns whether the entry changed.
   bool merge_manifest(CustodyEntry& entry, const Manifest& manifest);
-  void announce_content(CustodyEntry& entry, const std::optional<Content>& content);
+  void announce_content(CustodyEntry& entry, const std::optional<Content>& content,
+                        const std::optional<PayloadEncryption>& encryption = std::nullopt);
   void save_entry(const CustodyEntry& entry);           // Schedules a checkpoint.
   void commit_changes(std::function<void()> callback);  // Calls back when all changes are durable.
 

@@ -1,5 +1,7 @@
 #include "custody/ledger/send_queue.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/core/rounding.h"
 #include "custody/ledger/custody_policy.h"
 #include "custody/ledger/storage_budget.h"
@@ -204,6 +206,9 @@ void SendQueue::finish_read(std::uint64_t serial_number, const TransferId& id, R
         std::ranges::find(chunks_, serial_number, [](const auto& item) { return item.first.serial_number; });
   }
   if (chunk == chunks_.end()) return;
+  if (fragment && !fragment->descriptor.is_encrypted && entry != nullptr &&
+      entry->find_encryption() != nullptr && entry->payload_generation == chunk->second.payload_generation)
+    return encrypt_chunk(serial_number, *entry, *std::move(fragment));
   if (fragment) {
     chunk->second.fragment = std::move(fragment);
   } else {
@@ -211,6 +216,21 @@ void SendQueue::finish_read(std::uint64_t serial_number, const TransferId& id, R
     defer_entry(id);
   }
   ready_observers.notify_observers();
+}
+
+// Plaintext that does not pass through here is never sent: find_ready_chunk() compares the descriptors.
+void SendQueue::encrypt_chunk(std::uint64_t serial_number, const CustodyEntry& entry, Fragment fragment) {
+  const auto finish =
+      std::bind_front(&SendQueue::finish_read, this, serial_number, entry.id, fragment.get_range());
+  const std::shared_ptr<const PayloadCipher> cipher = entry.create_cipher(context_.keys);
+  if (!cipher) return finish(std::nullopt);
+  const auto chunk = std::make_shared<Fragment>(std::move(fragment));
+  context_.loop.submit_work(
+      WorkLane::kRead, [cipher, chunk] { cipher->encrypt_fragment(*chunk); },
+      [finish, chunk](const std::optional<Error>& error) {
+        if (error) spdlog::error("event=encryption_failed error=\"{}\"", error->what());
+        finish(error ? std::nullopt : std::optional(std::move(*chunk)));
+      });
 }
 
 void SendQueue::consume_chunk(Chunk& chunk, std::uint64_t end_offset) {

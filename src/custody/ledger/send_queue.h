@@ -59,6 +59,7 @@ class SendQueue {
   bool start_read(const Candidate& candidate, bool is_fallback, std::uint64_t chunk_bytes);
   void finish_read(std::uint64_t serial_number, const TransferId& id, Range range,
                    std::optional<Fragment> fragment);
+  void encrypt_chunk(std::uint64_t serial_number, const CustodyEntry& entry, Fragment fragment);
   ChunkMap::iterator find_ready_chunk();
   ChunkMap::iterator discard_chunk(ChunkMap::iterator chunk);
   void consume_chunk(Chunk& chunk, std::uint64_t end_offset);

@@ -64,6 +64,8 @@ class PayloadReader {
   virtual std::optional<Path> get_file_path() const = 0;
   // If the payload is removed, its files stay readable until `time`. Call it on the loop's thread.
   virtual void defer_removal(MonotonicTime /*time*/) {}
+  // The granularity at which to search for the corrupt ranges.
+  virtual std::uint64_t get_discard_unit_bytes() const { return kMaximumSegmentBytes; }
 };
 
 // The state of the disk below a CustodyStore. Call it on the loop's thread only.

@@ -1,5 +1,7 @@
 #include "format/bundle/transfer_bundle.h"
 
+#include <boost/endian/conversion.hpp>
+
 #include "format/bundle/bundle_format.h"
 #include "format/manifest/hash_chain.h"
 
@@ -17,6 +19,8 @@ constexpr std::uint64_t kChainBlockType = 200;
 constexpr std::uint64_t kChainBlockNumber = 2;
 constexpr std::uint64_t kInnerStatesBlockType = 202;
 constexpr std::uint64_t kInnerStatesBlockNumber = 4;
+// Added to the segment size in KiB. Release 0.4.0 rejects the bundle for that size.
+constexpr std::uint8_t kEncryptionFlag = 1;
 // Previous node, bundle age and hop count matter only to a node that forwards the same bundle.
 constexpr std::array<std::uint64_t, 5> kKnownBlockTypes = {6, 7, 10, kChainBlockType, kInnerStatesBlockType};
 
@@ -37,7 +41,16 @@ Bytes encode_chain_block(const Fragment& fragment) {
   encoder.write(fragment.end_state);
   if (fragment.offset > 0) encoder.write(fragment.begin_state);
   encoder.write(fragment.descriptor.orbital_node);
-  encoder.write(fragment.descriptor.segment_bytes / kKibibyte);
+  const bool is_encrypted = fragment.descriptor.is_encrypted;
+  encoder.write(fragment.descriptor.segment_bytes / kKibibyte + (is_encrypted ? kEncryptionFlag : 0));
+  if (is_encrypted) {
+    OBT_CHECK(fragment.checksums.size() == fragment.count_segments());
+    for (const std::uint32_t checksum : fragment.checksums) {
+      std::array<std::uint8_t, sizeof checksum> bytes;
+      boost::endian::store_big_u32(bytes.data(), checksum);
+      encoder.write(bytes);
+    }
+  }
   if (fragment.payload_tag != 0) encoder.write(fragment.payload_tag);
   return encoder.take_bytes();
 }
@@ -62,21 +75,26 @@ Fragment decode_fragment(const Bundle& bundle, Direction direction) {
   Fragment fragment{.offset = position.offset, .data = bundle.payload, .begin_state = kInitialChainState};
   decoder.read(fragment.end_state);
   if (fragment.offset > 0) decoder.read(fragment.begin_state);
+  const auto orbital_node = decoder.read_value<NodeId>();
+  const auto segment_field = decoder.read_value<std::uint8_t>();
   fragment.descriptor = {
       .id = {bundle.primary.creation_ms, bundle.primary.sequence_number},
-      .orbital_node = decoder.read_value<NodeId>(),
+      .orbital_node = orbital_node,
       .direction = direction,
       .size_bytes = position.total_bytes,
-      .segment_bytes = static_cast<std::uint32_t>(decoder.read_value<std::uint8_t>() * kKibibyte)};
-  if (direction == Direction::kPull && !decoder.get_remaining().empty()) decoder.read(fragment.payload_tag);
+      .segment_bytes = static_cast<std::uint32_t>((segment_field & ~kEncryptionFlag) * kKibibyte),
+      .is_encrypted = (segment_field & kEncryptionFlag) != 0};
   if (fragment.data.size() > kMaximumFragmentBytes ||
       !is_valid_fragment_range(fragment.descriptor, fragment.get_range())) {
     throw Error(ErrorCode::kMalformedData,
                 "invalid fragment: offset={} size_bytes={} total_bytes={} segment_bytes={}", fragment.offset,
                 fragment.data.size(), position.total_bytes, fragment.descriptor.segment_bytes);
   }
-  fragment.inner_states =
-      decode_inner_states(bundle, (fragment.data.size() - 1) / fragment.descriptor.segment_bytes);
+  if (fragment.descriptor.is_encrypted) fragment.checksums.resize(fragment.count_segments());
+  for (std::uint32_t& checksum : fragment.checksums)
+    checksum = boost::endian::load_big_u32(decoder.read_raw(sizeof checksum).data());
+  if (direction == Direction::kPull && !decoder.get_remaining().empty()) decoder.read(fragment.payload_tag);
+  fragment.inner_states = decode_inner_states(bundle, fragment.count_segments() - 1);
   return fragment;
 }
 

@@ -1,6 +1,9 @@
 #include "format/manifest/fragment.h"
 
 #include <bit>
+#include <boost/endian/conversion.hpp>
+
+#include "base/core/rounding.h"
 
 namespace obt {
 
@@ -10,6 +13,43 @@ const ChainState& Fragment::get_state_at(std::uint64_t boundary) const {
   const std::uint64_t index = (boundary - offset) / descriptor.segment_bytes - 1;
   OBT_CHECK(boundary % descriptor.segment_bytes == 0 && index < inner_states.size());
   return inner_states[index];
+}
+
+std::size_t Fragment::count_segments() const {
+  return divide_rounding_up(data.size(), descriptor.segment_bytes);
+}
+
+Range Fragment::get_segment_range(std::size_t index) const {
+  const std::uint64_t begin = offset + index * descriptor.segment_bytes;
+  return {begin, std::min(begin + descriptor.segment_bytes, get_range().end)};
+}
+
+MutableByteView Fragment::get_bytes(Range range) const {
+  return data.get_view().subspan(range.begin - offset, range.size());
+}
+
+PayloadDescriptor describe_plaintext(PayloadDescriptor descriptor) {
+  descriptor.is_encrypted = false;
+  return descriptor;
+}
+
+std::uint32_t compute_segment_checksum(std::uint64_t offset, const ChainState& begin_state,
+                                       const ChainState& end_state, std::uint32_t data_crc) {
+  std::array<std::uint8_t, 2 * sizeof(ChainState) + sizeof offset> trailer;
+  std::ranges::copy(end_state, std::ranges::copy(begin_state, trailer.begin()).out);
+  boost::endian::store_big_u64(&trailer[2 * sizeof(ChainState)], offset);
+  return compute_crc32c(trailer, data_crc);
+}
+
+std::vector<std::uint32_t> compute_segment_checksums(const Fragment& fragment) {
+  std::vector<std::uint32_t> checksums(fragment.count_segments());
+  for (std::size_t index = 0; index < checksums.size(); ++index) {
+    const Range range = fragment.get_segment_range(index);
+    checksums[index] =
+        compute_segment_checksum(range.begin, fragment.get_state_at(range.begin),
+                                 fragment.get_state_at(range.end), compute_crc32c(fragment.get_bytes(range)));
+  }
+  return checksums;
 }
 
 bool is_valid_descriptor(const PayloadDescriptor& descriptor) {
@@ -34,6 +74,10 @@ Fragment slice_fragment(const Fragment& fragment, Range range) {
   for (std::uint64_t boundary = range.begin + segment_bytes; boundary < range.end;
        boundary += segment_bytes) {
     slice.inner_states.push_back(fragment.get_state_at(boundary));
+  }
+  if (!fragment.checksums.empty()) {
+    const auto first = fragment.checksums.begin() + (range.begin - fragment.offset) / segment_bytes;
+    slice.checksums.assign(first, first + slice.count_segments());
   }
   return slice;
 }

@@ -32,9 +32,11 @@ struct PayloadDescriptor {
   Direction direction = Direction::kPush;
   std::uint64_t size_bytes = 0;     // An empty payload has no fragments.
   std::uint32_t segment_bytes = 0;  // A power of two from kMinimumSegmentBytes to kMaximumSegmentBytes.
+  bool is_encrypted = false;  // Its bytes and states are those of PayloadCipher. The source stores plaintext.
 
   bool operator==(const PayloadDescriptor&) const = default;
-  OBT_FIELDS(id, orbital_node, direction, size_bytes, segment_bytes)
+  OBT_FIELDS(id, orbital_node, direction, size_bytes, segment_bytes, is_encrypted)
+  OBT_VERSION_1_FIELDS(id, orbital_node, direction, size_bytes, segment_bytes)
 };
 
 struct Fragment {
@@ -46,14 +48,25 @@ struct Fragment {
   // The states at the boundaries between its segments. If a sender omits them, verify_fragment() fills them.
   std::vector<ChainState> inner_states;
   PayloadTag payload_tag = 0;  // Travels on links. The store does not keep it.
+  // compute_segment_checksum() of each segment. An encrypted fragment needs them, because its states prove
+  // nothing without the key. Any other has them only if it was read from a custody store.
+  std::vector<std::uint32_t> checksums;
 
   Range get_range() const { return {offset, offset + data.size()}; }
   const ChainState& get_state_at(std::uint64_t boundary) const;  // A segment boundary within get_range().
+  std::size_t count_segments() const;
+  Range get_segment_range(std::size_t index) const;  // In payload offsets, as is the next one's argument.
+  MutableByteView get_bytes(Range range) const;
 };
 
 bool is_valid_descriptor(const PayloadDescriptor& descriptor);  // Checks size_bytes and segment_bytes.
 // Whether `descriptor` is valid and `range` is one or more whole segments of its payload.
 bool is_valid_fragment_range(const PayloadDescriptor& descriptor, Range range);
+PayloadDescriptor describe_plaintext(PayloadDescriptor descriptor);
+// data_crc is the CRC-32C of the segment at `offset`.
+std::uint32_t compute_segment_checksum(std::uint64_t offset, const ChainState& begin_state,
+                                       const ChainState& end_state, std::uint32_t data_crc);
+std::vector<std::uint32_t> compute_segment_checksums(const Fragment& fragment);  // Requires inner_states.
 // Shares the data. `range` is whole segments of the fragment, in payload offsets. Requires inner_states.
 Fragment slice_fragment(const Fragment& fragment, Range range);
 

@@ -17,6 +17,11 @@ std::uint64_t prepare_inner_states(Fragment& fragment) {
   return size_bytes;
 }
 
+bool has_valid_checksums(const Fragment& fragment) {
+  return fragment.inner_states.size() + 1 == fragment.count_segments() &&
+         fragment.checksums == compute_segment_checksums(fragment);
+}
+
 // Hashes many ranges in lockstep. Each starts and ends at a known state of its fragment.
 class ParallelVerifier {
  public:
@@ -24,8 +29,9 @@ class ParallelVerifier {
     const Range range = fragment.get_range();
     const bool is_valid = is_valid_fragment_range(fragment.descriptor, range) &&
                           (range.begin != 0 || fragment.begin_state == kInitialChainState);
-    validity_.push_back(is_valid);
-    if (!is_valid) return;
+    const bool is_encrypted = fragment.descriptor.is_encrypted;
+    validity_.push_back(is_valid && (!is_encrypted || has_valid_checksums(fragment)));
+    if (!is_valid || is_encrypted) return;
 
     const std::uint64_t chain_bytes = prepare_inner_states(fragment);
     for (std::uint64_t offset = range.begin; offset < range.end; offset += chain_bytes) {

@@ -57,6 +57,7 @@ class HashChainBuilder {
 // Whether the fragment has a valid descriptor and range, and its data leads from begin_state to end_state.
 // On success it fills inner_states. Any input is safe.
 // Inner states that it already has must be right too; the segments are then hashed in parallel.
+// An encrypted fragment must have its inner states and match its checksums instead.
 bool verify_fragment(Fragment& fragment);
 // The same for each fragment. Several fragments are hashed in parallel, which costs less per byte.
 std::vector<bool> verify_fragments(std::span<Fragment* const> fragments);

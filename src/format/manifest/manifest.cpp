@@ -3,6 +3,8 @@
 #include <boost/locale/utf.hpp>
 #include <ranges>
 
+#include "base/security/keyed_hash.h"
+
 namespace obt {
 namespace {
 
@@ -116,14 +118,22 @@ std::string_view to_string(Direction direction) {
   return kDirectionNames.at(static_cast<std::size_t>(direction));
 }
 
-PayloadTag compute_payload_tag(const Content& content) {
+Sha256Digest identify_payload(const Content& content, const PayloadEncryption* encryption) {
+  if (encryption == nullptr) return content.payload_sha256;
+  return compute_keyed_hash<Sha256Digest>(
+      content.payload_sha256, {content.sha256, encryption->key_id, encode_value(content.segment_bytes)});
+}
+
+PayloadTag compute_payload_tag(const Content& content, const PayloadEncryption* encryption) {
+  const Sha256Digest digest = identify_payload(content, encryption);
   PayloadTag tag = 0;
-  for (const std::uint8_t byte : std::span(content.payload_sha256).first(sizeof(tag))) tag = tag << 8 | byte;
+  for (const std::uint8_t byte : std::span(digest).first(sizeof(tag))) tag = tag << 8 | byte;
   return std::max<PayloadTag>(tag ^ content.segment_bytes, 1);
 }
 
 PayloadDescriptor Manifest::get_descriptor() const {
-  return {id, orbital_node, direction, content->payload_bytes, content->segment_bytes};
+  return {
+      id, orbital_node, direction, content->payload_bytes, content->segment_bytes, encryption.has_value()};
 }
 
 void validate_stream_name(std::string_view stream) { validate_component("stream name", stream); }

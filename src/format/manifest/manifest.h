@@ -97,7 +97,24 @@ struct Content {
                        segment_bytes)
 };
 
-PayloadTag compute_payload_tag(const Content& content);
+// Says that a payload travels encrypted, and lets its destination obtain the secret: see payload_secrets.h.
+// It is no part of Content, which an orbital node of release 0.4.0 copies into its request with all fields.
+struct PayloadEncryption {
+  KeyId key_id{};          // Of the archive's payload key.
+  PublicKey sender_key{};  // Of a push: the ephemeral key of its source.
+  // Of a reply, or of a push that was first sealed for another payload key.
+  Bytes wrapped_secret;
+  NodeId wrapping_node = kNoNode;        // Of a reply: the gateway whose pair key wraps the secret.
+  std::vector<ChainState> slice_states;  // Of a push: Content::slice_states, encrypted.
+  Bytes unknown_fields;
+
+  bool operator==(const PayloadEncryption&) const = default;
+  OBT_FIELDS(key_id, sender_key, wrapped_secret, wrapping_node, slice_states)
+};
+
+// Identifies the bytes that a pull's custodians hold. `encryption` may be null.
+Sha256Digest identify_payload(const Content& content, const PayloadEncryption* encryption);
+PayloadTag compute_payload_tag(const Content& content, const PayloadEncryption* encryption = nullptr);
 
 // The path below SEQUENCE/ at which `name` is published. A pull of a data set's shard has the length of the
 // data set's prefix in prefix_bytes. Any other transfer has 0, and is published under its last component.
@@ -150,6 +167,7 @@ struct Manifest {
   std::map<NodeId, std::uint64_t> neighbor_bytes;  // Of a visible pull's request, as in CustodyEntry.
   // Of a standby's pull: the inbox keeps this many of its stream's files that have such a count. 0: all.
   std::uint32_t kept_file_count = 0;
+  std::optional<PayloadEncryption> encryption;  // Of the payload that `content` describes.
   Bytes unknown_fields;
 
   const std::string& get_resolved_name() const {
@@ -163,7 +181,7 @@ struct Manifest {
              position, base, lineage, abandons_predecessors, offered_base, prefix_bytes, is_unknown_push,
              submitted_by, abandoned_by, is_superseded, accepts_encoded_restore, offered_base_origin,
              priority_version, final_time, refusal_code, refusal_text, prefetch_bytes, neighbor_bytes,
-             kept_file_count)
+             kept_file_count, encryption)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content,
                        deadline, if_infeasible, priority, revision, state, sequence, signer, signature)
 };

@@ -46,9 +46,15 @@ void TransferRegistry::renew_signatures() {
   if (std::exchange(key_generation_, generation) == generation) return;
   // Ed25519 signatures are deterministic.
   const Signature fingerprint = context_.keys.sign_message(as_bytes(kFingerprintRecord));
-  if (std::exchange(key_fingerprint_, fingerprint) == fingerprint) return;
-  for (CustodyEntry* entry : ledger_.list_entries(context_.self)) revise_manifest(*entry, [](Manifest&) {});
-  put_node_record(context_.store, kFingerprintRecord, fingerprint);
+  const bool has_new_key = std::exchange(key_fingerprint_, fingerprint) != fingerprint;
+  for (CustodyEntry* entry : ledger_.list_entries(context_.self)) {
+    if (entry->payload_secret && sealer_.is_outdated(*entry->manifest)) {
+      revise_manifest(*entry, [&](Manifest& push) { sealer_.reseal_push(push, *entry->payload_secret); });
+    } else if (has_new_key) {
+      revise_manifest(*entry, [](Manifest&) {});
+    }
+  }
+  if (has_new_key) put_node_record(context_.store, kFingerprintRecord, fingerprint);
 }
 
 Manifest TransferRegistry::create_manifest(Direction direction, const Submission& submission) {
@@ -68,8 +74,9 @@ Manifest TransferRegistry::create_prefix_manifest(const Submission& submission,
 }
 
 CustodyEntry& TransferRegistry::register_transfer(Manifest manifest, const std::string& idempotency_key) {
-  sign_manifest(manifest, context_.self, context_.keys);
   CustodyEntry& entry = *ledger_.ensure_entry(manifest.id, manifest.orbital_node, manifest.direction);
+  if (manifest.direction == Direction::kPush) entry.payload_secret = sealer_.seal_push(manifest);
+  sign_manifest(manifest, context_.self, context_.keys);
   entry.idempotency_key = idempotency_key;
   entry.submission_index = factory_.allocate_submission_index();
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "custody/ledger/claim_tracker.h"
+#include "format/manifest/payload_secrets.h"
 #include "roles/common/transfer_factory.h"
 #include "roles/common/transfer_schedule.h"
 
@@ -18,6 +19,10 @@ class TransferRegistry {
   // Signs the manifest and books the transfer. Other nodes learn of it only once it is durable.
   CustodyEntry& register_transfer(Manifest manifest, const std::string& idempotency_key);
   void revise_manifest(CustodyEntry& entry, const std::function<void(Manifest&)>& change);
+  std::optional<PayloadSecret> unwrap_secret(const Manifest& request, const Content& content,
+                                             const PayloadEncryption& encryption) const {
+    return unwrap_pull_secret(request, content, encryption, context_.keys);
+  }
   void move_to_end(CustodyEntry& entry);  // Gives it the next submission index.
   // Records a transfer that is refused, and so is in no stream.
   // Returns the id under which it is listed: see StatusPublisher::publish_refusal().
@@ -35,6 +40,7 @@ class TransferRegistry {
   StatusPublisher& statuses_;
   TransferSchedule& schedule_;
   TransferFactory factory_{context_};
+  PushSealer sealer_{context_.keys, context_.random};
   std::optional<std::uint64_t> key_generation_;
   Signature key_fingerprint_;  // Of the key that signed the stored manifests.
 };

@@ -1,6 +1,7 @@
 #include "roles/node/engine.h"
 
 #include "archive/object_store/identity_record.h"
+#include "archive/publication/decrypting_reader.h"
 #include "archive/publication/gateway_store.h"
 #include "archive/recovery/receipt_issuer.h"
 #include "archive/status/pass_auditor.h"
@@ -10,6 +11,7 @@
 #include "custody/ledger/disk_probe.h"
 #include "custody/ledger/gateway_handover.h"
 #include "custody/messaging/disk_monitor.h"
+#include "format/manifest/payload_secrets.h"
 #include "migration/archive_migration.h"
 #include "migration/journal_migration.h"
 #include "roles/common/command_checks.h"
@@ -150,9 +152,15 @@ class NodeEngine final : public Engine, private ArchiveListener {
   }
   std::shared_ptr<PayloadReader> open_payload(const TransferId& id, const Content& content) override {
     const std::uint64_t held_bytes = agent_.context.store.get_durable_ranges(id).count_bytes();
-    if (held_bytes == content.payload_bytes) return agent_.context.store.open_reader(id);
-    throw Error(ErrorCode::kNotFound, "transfer {} is not visible, and this node holds {} of its {} bytes",
-                to_string(id), held_bytes, content.payload_bytes);
+    if (held_bytes != content.payload_bytes) {
+      throw Error(ErrorCode::kNotFound, "transfer {} is not visible, and this node holds {} of its {} bytes",
+                  to_string(id), held_bytes, content.payload_bytes);
+    }
+    const CustodyEntry* entry = agent_.ledger.find_entry(id);
+    if (entry == nullptr || entry->find_encryption() == nullptr) return agent_.context.store.open_reader(id);
+    const std::shared_ptr<const PayloadCipher> cipher = entry->create_cipher(agent_.context.keys);
+    if (!cipher) throw make_missing_key_error(*entry->find_encryption());
+    return create_decrypting_reader(agent_.context.store.open_reader(id), cipher);
   }
   void accept_store(EventLoop::Completion completion) override {
     if (!archive_monitor_) throw make_role_error("archive accept", "an archive node");

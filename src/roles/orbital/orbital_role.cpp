@@ -163,6 +163,8 @@ std::vector<NodeSummary> OrbitalRole::list_summaries() const {
   summary.omitted_push_stations = schedule_.list_rejecting_stations(Direction::kPush);
   summary.omitted_pull_stations = schedule_.list_rejecting_stations(Direction::kPull);
   summary.payload_version = kLatestPayloadVersion;
+  summary.encrypts_pushes = agent_.context.keys.find_payload_public_key().has_value();
+  summary.decrypts_payloads = true;
   return {summary};
 }
 

@@ -39,6 +39,8 @@ PayloadStorage::CheckedFragment PayloadStorage::check_segments(Range range, RawS
       checked.corrupt_ranges.add_range(segment_range);
     }
     if (index > 0) checked.fragment.inner_states.push_back(record.begin_state);
+    checked.fragment.checksums.push_back(
+        compute_segment_checksum(offset, record.begin_state, record.end_state, record.data_crc));
   }
   checked.fragment.begin_state = raw.records.front().begin_state;
   checked.fragment.end_state = raw.records.back().end_state;

@@ -31,6 +31,8 @@ Finding check_object_store(const ClusterConfig& cluster, const NodeConfig& node,
 // peer_checks.cpp: what the running node knows.
 std::vector<Finding> check_peers(const ClusterConfig& cluster, const NodeConfig& node,
                                  const NodeReplies& replies);
+// Nullopt if the node has the report of no orbital node.
+std::optional<Finding> check_encryption(const NodeReplies& replies);
 std::vector<Finding> list_problem_findings(const NodeReplies& replies);
 
 }  // namespace obt

@@ -51,6 +51,7 @@ std::vector<Finding> check_node(const ClusterConfig& cluster, const NodeConfig& 
     return findings;
   }
   std::ranges::move(check_peers(cluster, node, *replies), std::back_inserter(findings));
+  if (const std::optional<Finding> encryption = check_encryption(*replies)) findings.push_back(*encryption);
   std::ranges::move(list_problem_findings(*replies), std::back_inserter(findings));
   return findings;
 }

@@ -1,4 +1,6 @@
 // Checks a node's peers and problems, from what the running node knows.
+#include <fmt/format.h>
+
 #include "programs/cli/doctor/checks.h"
 #include "programs/cli/text_format.h"
 
@@ -59,6 +61,22 @@ std::vector<Finding> check_peers(const ClusterConfig& cluster, const NodeConfig&
     }
   }
   return findings;
+}
+
+std::optional<Finding> check_encryption(const NodeReplies& replies) {
+  std::size_t report_count = 0;
+  std::vector<std::string> names;
+  for (const Json& report : replies.status.value("nodes", Json::array())) {
+    if (!report.contains("encrypts_payloads") || report["state"] == "out_of_service") continue;
+    ++report_count;
+    if (report["encrypts_payloads"] == false) names.push_back(report["name"]);
+  }
+  if (report_count == 0) return std::nullopt;
+  if (names.empty())
+    return Finding{"encryption", kOk, "every orbital node that has reported encrypts its payloads"};
+  return Finding{"encryption", kWarning,
+                 fmt::format("stations can read the payloads of {}", fmt::join(names, ", ")),
+                 "Upgrade these nodes. Then run obt keygen where all keys are, and distribute the keys."};
 }
 
 std::vector<Finding> list_problem_findings(const NodeReplies& replies) {

@@ -86,9 +86,11 @@ struct PullOffer {
   std::optional<Content> replacement;  // With `failure`: another payload of the same file.
   std::uint64_t priority_version = 0;  // Of request.priority, if a command has set that.
   bool is_last_request = false;        // It is the last request from orbit that its stream has in the log.
+  // Of request.content. A node of release 0.4.0 would sign it if it were a field of `request`.
+  std::optional<PayloadEncryption> encryption;
 
   OBT_FIELDS(request, is_abandonment_requested, failure, abandoned_by, abandoned_prefix, replacement,
-             priority_version, kRetiredField<std::string>, is_last_request)
+             priority_version, kRetiredField<std::string>, is_last_request, encryption)
 };
 
 // From a gateway to an orbital node, which adopts the pulls that it does not know.

@@ -53,7 +53,8 @@ class PullIndex {
 
 inline std::optional<Sha256Digest> find_payload_digest(const CustodyEntry& entry) {
   const Content* content = entry.find_content();
-  return content != nullptr && entry.descriptor ? std::optional(content->payload_sha256) : std::nullopt;
+  if (content == nullptr || !entry.descriptor) return std::nullopt;
+  return identify_payload(*content, entry.find_encryption());
 }
 
 inline std::optional<std::string> find_object_name(const CustodyEntry& entry) {

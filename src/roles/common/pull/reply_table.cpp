@@ -1,5 +1,6 @@
 #include "roles/common/pull/reply_table.h"
 
+#include "format/manifest/payload_secrets.h"
 #include "format/manifest/restore_path.h"
 
 namespace obt {
@@ -9,9 +10,10 @@ ReplyTable::ReplyTable(NodeContext& context, Ledger& ledger, BundleReceiver& rec
   receiver.reply_observers.add_observer(std::bind_front(&ReplyTable::merge_reply, this));
   for (auto& [id, entry] : ledger.get_entries()) {
     entry.announced_content = replies_.get(id).content;
+    if (entry.announced_content) entry.announced_encryption = replies_.get(id).encryption;
     // A record of release 0.3.0 has no tag.
     if (entry.direction == Direction::kPull && entry.find_content() != nullptr)
-      entry.payload_tag = compute_payload_tag(*entry.find_content());
+      entry.payload_tag = compute_payload_tag(*entry.find_content(), entry.find_encryption());
   }
 }
 
@@ -20,7 +22,7 @@ void ReplyTable::merge_reply(CustodyEntry& entry, const Manifest& reply) {
     return;
   replies_.edit(entry) = reply;
   verified_key_generations_.edit(entry) = context_.keys.get_generation();
-  ledger_.announce_content(entry, reply.content);
+  ledger_.announce_content(entry, reply.content, reply.encryption);
 }
 
 void ReplyTable::renew_reply(CustodyEntry& entry) {
@@ -30,12 +32,18 @@ void ReplyTable::renew_reply(CustodyEntry& entry) {
     return;
   }
   if (context_.is_gateway(context_.self)) {
-    sign_manifest(replies_.edit(entry), context_.self, context_.keys);
+    Manifest& reply = replies_.edit(entry);
+    if (reply.content && reply.encryption) {
+      reply.encryption =
+          wrap_pull_secret(reply, *reply.content, *reply.encryption, context_.self, context_.keys)
+              .value_or(*reply.encryption);
+    }
+    sign_manifest(reply, context_.self, context_.keys);
   } else {
     replies_.erase(entry);
   }
   for (auto& [peer, progress] : entry.peers) progress.sent_manifest_revision = 0;
-  ledger_.announce_content(entry, replies_.get(entry.id).content);
+  ledger_.announce_content(entry, replies_.get(entry.id).content, replies_.get(entry.id).encryption);
 }
 
 std::optional<Reason> ReplyTable::find_missing_object_reason(const CustodyEntry& entry) const {

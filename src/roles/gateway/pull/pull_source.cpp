@@ -314,7 +314,9 @@ void PullSource::handle_demand(const Demand& demand) {
     if (std::ranges::any_of(demand.items, is_unknown)) node.issuer.get_follower().schedule_read();
   }
   for (const DemandItem& item : demand.items) {
-    if (shards_.find_read_failure(item.id)) offers_.send_update(*ledger_.find_entry(item.id));
+    const CustodyEntry* entry = ledger_.find_entry(item.id);
+    if (entry == nullptr || entry->direction != Direction::kPull || !entry->manifest) continue;
+    if (shards_.find_read_failure(item.id) || shards_.lacks_payload_key(*entry)) offers_.send_update(*entry);
   }
 }
 
@@ -634,6 +636,7 @@ PullOffer PullSource::describe_offer(const CustodyEntry& entry) const {
   PullOffer offer{*entry.manifest, entry.is_abandonment_requested, shards_.find_read_failure(entry.id)};
   offer.abandoned_by = statuses_.find_abandoning_token(entry);
   offer.request.signature = {};
+  offer.request.encryption.reset();
   offer.request.ticket = find_ticket(entry).value_or(Ticket{});
   offer.is_last_request =
       nodes_.at(entry.orbital_node).issuer.get_book().find_last_request(offer.request.stream) == entry.id;
@@ -646,6 +649,7 @@ PullOffer PullSource::describe_offer(const CustodyEntry& entry) const {
   }
   if (const Content* content = entry.find_content(); content != nullptr && !shards_.is_provisional(entry.id))
     offer.request.content = *content;
+  if (offer.request.content) offer.encryption = shards_.describe_encryption(entry);
   return offer;
 }
 

@@ -4,6 +4,7 @@
 
 #include "archive/shards/shard_recompression.h"
 #include "archive/shards/shard_store.h"
+#include "format/manifest/payload_secrets.h"
 #include "roles/common/transfer_factory.h"
 
 namespace obt {
@@ -197,9 +198,11 @@ void ShardServer::sign_reply(CustodyEntry& entry, const Ticket& ticket, const st
   reply.ticket = ticket;
   if (const Content* known_content = entry.find_content()) {
     reply.content = *known_content;
+    reply.encryption = describe_encryption(entry);
   } else if (content) {
     reply.content = content;
     reply.content->segment_bytes = kPullSegmentBytes;
+    reply.encryption = select_encryption(reply, *reply.content);
   }
   reply.state = reply.content || lookup_state == LookupState::kPending ? TransferState::kActive
                                                                        : TransferState::kFailed;
@@ -207,6 +210,27 @@ void ShardServer::sign_reply(CustodyEntry& entry, const Ticket& ticket, const st
   reply.revision = compute_reply_revision(reply, lookup_state == LookupState::kProvisional);
   sign_manifest(reply, context_.self, context_.keys);
   replies_.merge_reply(entry, reply);
+}
+
+// A node of release 0.4.0 overrides this with its request, which loses only what stations have prefetched.
+std::optional<PayloadEncryption> ShardServer::select_encryption(const Manifest& request,
+                                                                const Content& content) const {
+  const NodeSummary* summary = summaries_.find_summary(request.orbital_node);
+  if (summary != nullptr && !summary->decrypts_payloads) return std::nullopt;
+  return wrap_pull_secret(request, content, {}, context_.self, context_.keys);
+}
+
+std::optional<PayloadEncryption> ShardServer::describe_encryption(const CustodyEntry& entry) const {
+  const PayloadEncryption* current = entry.find_encryption();
+  if (current == nullptr) return std::nullopt;
+  return wrap_pull_secret(*entry.manifest, *entry.find_content(), *current, context_.self, context_.keys)
+      .value_or(*current);
+}
+
+bool ShardServer::lacks_payload_key(const CustodyEntry& entry) const {
+  const PayloadEncryption* encryption = entry.find_encryption();
+  return encryption != nullptr &&
+         std::ranges::count(context_.keys.list_payload_key_ids(), encryption->key_id) == 0;
 }
 
 // Only a ticket can be provisional, and most arrive soon. So a shard that awaits recompression waits for it.
@@ -231,6 +255,11 @@ void ShardServer::reply_without_ticket(const CustodyEntry& entry) {
 }
 
 void ShardServer::read_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback) {
+  if (lacks_payload_key(entry)) {
+    record_store_result(entry, make_missing_key_error(*entry.find_encryption()));
+    context_.loop.schedule_callback(context_.get_time(), std::bind_front(callback, std::nullopt));
+    return;
+  }
   const auto fragment = std::make_shared<std::optional<Fragment>>();
   const std::shared_ptr<ObjectFragmentReader> reader = find_push_reader(entry);
   context_.loop.submit_work(

@@ -43,6 +43,9 @@ class ShardServer {
   // The payload that a new pull would get, if the object still has the file of request.content. Blocks, and
   // is thread-safe.
   std::optional<Content> find_current_payload(const Manifest& request) const;
+  // What a reply or an offer with the entry's content says, with a newly wrapped secret.
+  std::optional<PayloadEncryption> describe_encryption(const CustodyEntry& entry) const;
+  bool lacks_payload_key(const CustodyEntry& entry) const;  // The one that the pull names.
   std::optional<Reason> find_read_failure(const TransferId& id) const;
   // Another payload of an unreadable shard's content, which was put again.
   std::optional<Content> find_replacement(const TransferId& id) const {
@@ -87,6 +90,7 @@ class ShardServer {
   void handle_manifest_change(CustodyEntry& entry);
   void sign_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content,
                   LookupState lookup_state);
+  std::optional<PayloadEncryption> select_encryption(const Manifest& request, const Content& content) const;
   std::shared_ptr<ObjectFragmentReader> find_push_reader(const CustodyEntry& entry);
   void handle_read_result(CustodyEntry& entry, Range range, const std::optional<Error>& error);
   bool is_persistent_device_error(const CustodyEntry& entry, Range range, const Error& error);

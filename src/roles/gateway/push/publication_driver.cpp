@@ -1,6 +1,7 @@
 #include "roles/gateway/push/publication_driver.h"
 
 #include "archive/publication/node_publisher.h"
+#include "format/manifest/payload_secrets.h"
 
 namespace obt {
 
@@ -368,6 +369,12 @@ void PublicationDriver::release_push(TransferId id) {
   for (const NodeId recipient : recipients) statuses_.send_final_notice(recipient, id);
   if (const Content* content = entry->find_content()) failed_pushes_.erase({content->sha256, id});
   ledger_.release_entry(*entry);
+}
+
+std::shared_ptr<const PayloadCipher> PublicationDriver::create_cipher(const Manifest& manifest) const {
+  const std::optional<PayloadSecret> secret = open_push_secret(manifest, context_.keys);
+  if (!secret) throw make_missing_key_error(*manifest.encryption);
+  return std::make_shared<PayloadCipher>(*secret, manifest.content->payload_sha256);
 }
 
 void PublicationDriver::handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) {

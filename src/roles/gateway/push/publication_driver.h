@@ -57,6 +57,7 @@ class PublicationDriver final : private PublisherClient {
 
  private:
   void handle_outcome(const PublicationOutcome& outcome) override;
+  std::shared_ptr<const PayloadCipher> create_cipher(const Manifest& manifest) const override;
   void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) override;
   void handle_failure(const TransferId& id, const std::string& reason) override;
   void handle_local_copy_mismatch(const TransferId&) override {}

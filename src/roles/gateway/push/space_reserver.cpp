@@ -14,8 +14,9 @@ constexpr std::size_t kMaximumResumedPushCount = 1024;  // Of one queue, in one 
 // The first fragments of a push can overtake the verification of its manifest, which has the file's size.
 constexpr std::uint64_t kAssumedFileBytes = 512 * kMebibyte;
 
-std::uint64_t estimate_required_bytes(const CustodyStore& store, const Content& content) {
-  return content.payload_bytes + estimate_staging_bytes(content, /*can_link=*/is_disk_shared(store));
+std::uint64_t estimate_required_bytes(const CustodyStore& store, const Manifest& push) {
+  return push.content->payload_bytes +
+         estimate_staging_bytes(*push.content, /*can_link=*/is_disk_shared(store) && !push.encryption);
 }
 
 }  // namespace
@@ -154,7 +155,7 @@ void SpaceReserver::update_pauses() {
     blockages.emplace(
         id, Error(ErrorCode::kStorageExhausted,
                   "cannot receive transfer {}: No space left on the store's device for required_bytes={}",
-                  to_string(id), estimate_required_bytes(context_.store, *entry->manifest->content)));
+                  to_string(id), estimate_required_bytes(context_.store, *entry->manifest)));
   };
   for (auto& [key, queue] : queues_) {
     if (const auto head = is_disk_full ? publisher_.find_stream_head(queue.get_any_id()) : std::nullopt)
@@ -196,7 +197,7 @@ void SpaceReserver::update_push(const CustodyEntry& entry) {
   if (entry.direction != Direction::kPush || !entry.manifest) return;
   if (entry.is_closed()) return remove_push(entry);
   const CustodyStore& store = context_.store;
-  const std::uint64_t required_bytes = estimate_required_bytes(store, *entry.manifest->content);
+  const std::uint64_t required_bytes = estimate_required_bytes(store, *entry.manifest);
   const std::uint64_t held_bytes = ledger_.get_held_ranges(entry).count_bytes();
   Queue& queue = queues_[get_queue_key(*entry.manifest)];
   const PushKey key = get_push_key(*entry.manifest);

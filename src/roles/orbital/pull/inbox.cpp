@@ -171,7 +171,9 @@ void Inbox::accept_offer(const PullOffer& offer) {
   const auto failure = failures_.find(entry->id);
   if (failure != failures_.end() && failure->second.code == ReasonCode::kDataLost) failures_.erase(failure);
   if (offer.failure && !ledger_.has_whole_payload(*entry)) handle_lost_payload(*entry, offer);
-  if (entry->find_content() == nullptr) ledger_.announce_content(*entry, offer.request.content);
+  if (entry->find_content() == nullptr)
+    ledger_.announce_content(*entry, offer.request.content, offer.encryption);
+  accept_secret(*entry, offer);
   tickets_.remove_ticket(entry->manifest->stream, entry->id);  // A restored store may have a lower number.
   accept_reply(*entry, offer.request);
   if (offer.is_abandonment_requested) apply_abandonment(*entry, offer.abandoned_prefix, offer.abandoned_by);
@@ -186,6 +188,24 @@ void Inbox::handle_lost_payload(CustodyEntry& entry, const PullOffer& offer) {
   if (content && offer.replacement && offer.replacement->sha256 == content->sha256)
     return replace_content(entry, *offer.replacement);
   failures_.emplace(entry.id, *offer.failure);
+}
+
+// The reply may have been wrapped with a key that was since replaced, or the archive may have lost the
+// payload key that the request names. The pull then continues with another ciphertext.
+void Inbox::accept_secret(CustodyEntry& entry, const PullOffer& offer) {
+  const Manifest& request = *entry.manifest;
+  if (!request.encryption || !offer.encryption) return;
+  const KeyId key_id = offer.encryption->key_id;
+  const bool is_same_key = key_id == request.encryption->key_id;
+  if (entry.payload_secret && (is_same_key || ledger_.has_whole_payload(entry))) return;
+  const std::optional<PayloadSecret> secret =
+      registry_.unwrap_secret(request, *request.content, *offer.encryption);
+  if (!secret) return;
+  entry.payload_secret = secret;
+  ledger_.save_entry(entry);
+  if (!is_same_key)
+    registry_.revise_manifest(entry, [&](Manifest& revised) { revised.encryption = {key_id}; });
+  update_pull(entry);
 }
 
 // The request's content overrides the archive's reply on every node.
@@ -304,9 +324,13 @@ void Inbox::revise_request(CustodyEntry& entry, const std::optional<Ticket>& tic
     // The gateway reports the loss again if it concerns the selected payload.
     if (new_content && find_fallback_content(*new_content)) failures_.erase(entry.id);
   }
+  const PayloadEncryption* encryption = new_content ? entry.find_encryption() : nullptr;
+  if (encryption != nullptr)
+    entry.payload_secret = registry_.unwrap_secret(*entry.manifest, *new_content, *encryption);
   registry_.revise_manifest(entry, [&](Manifest& request) {
     request.ticket = ticket;
     if (new_content) request.content = new_content;
+    if (encryption != nullptr) request.encryption = {encryption->key_id};
   });
   if (reason) return refuse_pull(entry, *reason);
   schedule_.add_entry(entry);
@@ -362,7 +386,9 @@ void Inbox::update_pull(CustodyEntry& entry) {
               .has_reply = entry.find_content() != nullptr || replies_.find_reply(entry.id) != nullptr,
               .refetch_nonce = verification_failures_.get(entry.id).refetch_nonce});
   waiting_streams_.set_membership(request.stream, queue_.find_first_unordered(request.stream) != nullptr);
-  unavailable_ids_.set_membership(entry.id, failure && failure->code != ReasonCode::kContentInvalid);
+  const bool lacks_secret = request.encryption && !entry.payload_secret;
+  unavailable_ids_.set_membership(entry.id,
+                                  failure ? failure->code != ReasonCode::kContentInvalid : lacks_secret);
   bases_.update_pull(request);
   if (!awaits_ticket(request)) {
     Manifest file = request;
@@ -495,6 +521,17 @@ void Inbox::handle_corrupt_ranges(const TransferId& id, const IntervalSet& range
     if (CustodyEntry* pull = ledger_.find_entry(id); pull != nullptr && is_open_pull(*pull))
       update_pull(*pull);
   });
+}
+
+std::shared_ptr<const PayloadCipher> Inbox::create_cipher(const Manifest& manifest) const {
+  const CustodyEntry* entry = ledger_.find_entry(manifest.id);
+  if (entry == nullptr || !entry->payload_secret) {
+    throw Error(
+        ErrorCode::kUnavailable,
+        "its secret was wrapped with a key that has been replaced; a gateway sends it again in the next "
+        "contact");
+  }
+  return std::make_shared<PayloadCipher>(*entry->payload_secret, manifest.content->payload_sha256);
 }
 
 void Inbox::handle_failure(const TransferId& id, const std::string& reason) {

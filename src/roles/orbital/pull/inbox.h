@@ -62,6 +62,7 @@ class Inbox final : private PublisherClient {
   void handle_outcome(const PublicationOutcome& outcome) override;
   bool has_outcome(const TransferId& id) const override { return catalog_.has_final_status(id); }
   void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) override;
+  std::shared_ptr<const PayloadCipher> create_cipher(const Manifest& manifest) const override;
   void handle_failure(const TransferId& id, const std::string& reason) override;
   void handle_local_copy_mismatch(const TransferId& id) override;
   void handle_missing_base(const TransferId& id) override;
@@ -86,6 +87,7 @@ class Inbox final : private PublisherClient {
   void order_pull(CustodyEntry& entry, std::uint64_t ticket_number);
   void revise_request(CustodyEntry& entry, const std::optional<Ticket>& ticket);
   void handle_lost_payload(CustodyEntry& entry, const PullOffer& offer);
+  void accept_secret(CustodyEntry& entry, const PullOffer& offer);
   void replace_content(CustodyEntry& entry, const Content& content);
   void refuse_pull(CustodyEntry& entry, const Reason& reason);
   void close_pull(CustodyEntry& entry, TransferState state, std::uint64_t sequence);

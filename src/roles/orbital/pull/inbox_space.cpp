@@ -16,7 +16,7 @@ std::int64_t get_day_number(MonotonicTime time) { return time.time_since_epoch()
 
 std::uint64_t get_decoding_bytes(const CustodyEntry& entry) {
   const Content* content = entry.find_content();
-  if (content == nullptr || content->compression == Compression::kNone) return 0;
+  if (content == nullptr || is_payload_linked(entry)) return 0;
   return std::min(content->size_bytes, content->payload_bytes);
 }
 

@@ -22,6 +22,11 @@ struct KeptBase {
   bool has_copy = false;  // The base was fetched again.
 };
 
+// Whether the pull's payload becomes its file, and so needs no second copy on the disk. Requires its content.
+inline bool is_payload_linked(const CustodyEntry& entry) {
+  return entry.find_content()->compression == Compression::kNone && entry.find_encryption() == nullptr;
+}
+
 class InboxSpace {
  public:
   InboxSpace(EventLoop& loop, FileSystem& file_system, Ledger& ledger, StorageBudget& storage,

@@ -220,8 +220,7 @@ bool PullReserver::has_time_for_both(const CustodyEntry& entry, const CustodyEnt
 bool PullReserver::awaits_less_urgent_pull(const CustodyEntry& entry) const {
   const auto& decoding_reservations = space_.get_decoding_reservations();
   if (!space_.is_reserved(entry.id) || decoding_reservations.contains(entry.id) ||
-      !ledger_.get_held_ranges(entry).empty() || !entry.manifest->content ||
-      entry.manifest->content->compression == Compression::kNone)
+      !ledger_.get_held_ranges(entry).empty() || !entry.manifest->content || is_payload_linked(entry))
     return false;
   const std::uint64_t missing_bytes = space_.count_missing_disk_bytes(entry);
   if (missing_bytes == 0) return false;

@@ -1,0 +1,84 @@
+#include "format/manifest/payload_cipher.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/security/keyed_hash.h"
+
+namespace obt {
+
+PayloadCipher::PayloadCipher(const PayloadSecret& secret, const Sha256Digest& payload_sha256)
+    : cipher_(compute_keyed_hash<Aes256Ctr::Key>(secret, {as_bytes("obt payload key 1"), payload_sha256})) {}
+
+void PayloadCipher::encrypt_fragment(Fragment& fragment) const {
+  OBT_CHECK(!fragment.descriptor.is_encrypted);
+  if (fragment.checksums.empty()) fragment.checksums = compute_segment_checksums(fragment);
+  transform_chain_states(fragment);
+  const Buffer scratch = Buffer::allocate(fragment.get_segment_range(0).size());
+  for (std::size_t index = 0; index < fragment.checksums.size(); ++index) {
+    const Range range = fragment.get_segment_range(index);
+    const MutableByteView segment = fragment.get_bytes(range);
+    const MutableByteView decrypted = scratch.get_view().first(range.size());
+    const ChainState& begin_state = fragment.get_state_at(range.begin);
+    const ChainState& end_state = fragment.get_state_at(range.end);
+    transform_segment(end_state, segment, segment);
+    const std::uint32_t plaintext_checksum =
+        std::exchange(fragment.checksums[index],
+                      compute_segment_checksum(range.begin, begin_state, end_state, compute_crc32c(segment)));
+    transform_segment(end_state, segment, decrypted);
+    if (compute_segment_checksum(range.begin, transform_chain_state(range.begin, begin_state),
+                                 transform_chain_state(range.end, end_state),
+                                 compute_crc32c(decrypted)) != plaintext_checksum) {
+      throw Error(ErrorCode::kIo, "the segment at offset {} of payload {} changed in memory", range.begin,
+                  to_string(fragment.descriptor.id));
+    }
+  }
+  fragment.descriptor.is_encrypted = true;
+}
+
+void PayloadCipher::decrypt_fragment(Fragment& fragment) const {
+  OBT_CHECK(fragment.descriptor.is_encrypted);
+  for (std::size_t index = 0; index < fragment.count_segments(); ++index) {
+    const Range range = fragment.get_segment_range(index);
+    transform_segment(fragment.get_state_at(range.end), fragment.get_bytes(range), fragment.get_bytes(range));
+  }
+  transform_chain_states(fragment);
+  fragment.checksums.clear();
+  fragment.descriptor.is_encrypted = false;
+}
+
+std::vector<ChainState> PayloadCipher::transform_slice_states(std::vector<ChainState> states) const {
+  for (std::size_t index = 0; index < states.size(); ++index)
+    states[index] = transform_state(StateKind::kSlice, index, states[index]);
+  return states;
+}
+
+ChainState PayloadCipher::transform_state(StateKind kind, std::uint64_t position, ChainState state) const {
+  Aes256Ctr::Nonce nonce{static_cast<std::uint8_t>(kind)};
+  boost::endian::store_big_u64(nonce.data() + nonce.size() - sizeof position, position);
+  cipher_.transform_bytes(nonce, state, state);
+  return state;
+}
+
+// The state at offset 0 is a constant, which bundles omit.
+ChainState PayloadCipher::transform_chain_state(std::uint64_t boundary, const ChainState& state) const {
+  return boundary == 0 ? state : transform_state(StateKind::kPayload, boundary, state);
+}
+
+void PayloadCipher::transform_chain_states(Fragment& fragment) const {
+  OBT_CHECK(fragment.inner_states.size() + 1 == fragment.count_segments());
+  fragment.begin_state = transform_chain_state(fragment.offset, fragment.begin_state);
+  for (std::size_t index = 0; index < fragment.inner_states.size(); ++index) {
+    ChainState& state = fragment.inner_states[index];
+    state = transform_chain_state(fragment.get_segment_range(index).end, state);
+  }
+  fragment.end_state = transform_chain_state(fragment.get_range().end, fragment.end_state);
+}
+
+void PayloadCipher::transform_segment(const ChainState& encrypted_end_state, ByteView input,
+                                      MutableByteView output) const {
+  Aes256Ctr::Nonce nonce;
+  std::copy_n(encrypted_end_state.begin(), nonce.size(), nonce.begin());
+  cipher_.transform_bytes(nonce, input, output);
+}
+
+}  // namespace obt
