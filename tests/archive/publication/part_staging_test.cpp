@@ -9,6 +9,7 @@
 #include "format/content/floats/master_codec.h"
 #include "format/content/memory_codec.h"
 #include "format/content/synthetic_tensors.h"
+#include "format/manifest/random_payload.h"
 
 namespace obt {
 namespace {
@@ -103,6 +104,45 @@ TEST_P(PartStagingTest, PublishesWhetherTheIndexIsEarlyLateOrAbsent) {
       gateway->write_payload(transfer);
       expect_file(transfer, file);
     }
+  }
+}
+
+TEST_P(PartStagingTest, DecryptsPartsInAnyOrder) {
+  restart_gateway();
+  std::uint64_t number = 0;
+  for (const std::size_t prefix_bytes : {9 * kMebibyte, 18 * kMebibyte}) {
+    const Bytes file = create_compressible_file(18 * kMebibyte, prefix_bytes);
+    TestTransfer transfer = make_encoded_transfer(++number, encode_in_memory(file));
+    transfer.manifest.encryption.emplace();
+    gateway->publisher->add_manifest(transfer.manifest);
+    gateway->write_payload(transfer, Range{kMaximumSegmentBytes, kMaximumPayloadBytes});
+    scheduler.run_for(1s);
+    gateway->write_payload(transfer, Range{0, kMaximumSegmentBytes});
+    expect_file(transfer, file);
+  }
+}
+
+// Custodians accept any bytes whose checksums match, so only the destination can tell.
+TEST_P(PartStagingTest, PublishesNoCiphertextWithValidChecksumsAndWrongBytes) {
+  restart_gateway();
+  for (const std::uint64_t number : {1, 2}) {
+    TestTransfer transfer = make_transfer(number, number - 1, kLinkedPayloadBytes);
+    transfer.manifest.encryption.emplace();
+    Fragment fragment = generate_payload(number, kLinkedPayloadBytes, kMaximumSegmentBytes);
+    fragment.descriptor = transfer.manifest.get_descriptor();
+    fragment.end_state = transfer.manifest.content->payload_sha256;
+    fragment.checksums = compute_segment_checksums(fragment);
+    if (number == 2) transfer.manifest.encryption.reset();
+    gateway->store->write_fragment(fragment,
+                                   [](WriteOutcome outcome) { EXPECT_EQ(outcome, WriteOutcome::kDurable); });
+    scheduler.run_for(1s);
+    gateway->publisher->add_manifest(transfer.manifest);
+    scheduler.run_for(1s);
+    EXPECT_FALSE(gateway->has_outcome(transfer.get_id()));
+    EXPECT_EQ(gateway->corrupt_ranges[transfer.get_id()], IntervalSet(fragment.get_range()));
+    gateway->store->remove_payload(transfer.get_id());
+    gateway->write_payload(transfer);
+    expect_file(transfer, transfer.payload);
   }
 }
 

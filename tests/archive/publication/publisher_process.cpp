@@ -70,9 +70,14 @@ void PublisherProcess::write_payload(const TestTransfer& transfer, const Interva
   for (const Range& range : ranges& Range{0, payload.size()}) {
     for (std::uint64_t begin = range.begin; begin < range.end; begin += kMaximumFragmentBytes) {
       const std::uint64_t end = std::min(begin + kMaximumFragmentBytes, range.end);
-      write_fragment({transfer.manifest.get_descriptor(), begin,
-                      Buffer::copy_from(payload.subspan(begin, end - begin)),
-                      states[begin / kMaximumSegmentBytes], states[(end - 1) / kMaximumSegmentBytes + 1]});
+      Fragment fragment{describe_plaintext(transfer.manifest.get_descriptor()), begin,
+                        Buffer::copy_from(payload.subspan(begin, end - begin)),
+                        states[begin / kMaximumSegmentBytes], states[(end - 1) / kMaximumSegmentBytes + 1]};
+      if (transfer.manifest.encryption) {
+        OBT_CHECK(verify_fragment(fragment));  // It computes the inner states.
+        create_cipher(transfer.manifest)->encrypt_fragment(fragment);
+      }
+      write_fragment(fragment);
     }
   }
 }

@@ -20,7 +20,7 @@ ClusterConfig make_cluster(const Path& root, const ArchiveConfig& archive);
 
 struct TestTransfer {
   Manifest manifest;
-  Bytes payload;
+  Bytes payload;  // It is delivered encrypted if the manifest has `encryption`.
 
   const TransferId& get_id() const { return manifest.id; }
 };
@@ -51,6 +51,9 @@ class PublisherProcess final : public PublisherClient {
   void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) override;
   void handle_failure(const TransferId& id, const std::string& reason) override { failures[id] = reason; }
   void handle_local_copy_mismatch(const TransferId& id) override { mismatches.push_back(id); }
+  std::shared_ptr<const PayloadCipher> create_cipher(const Manifest& manifest) const override {
+    return std::make_shared<PayloadCipher>(PayloadSecret{1}, manifest.content->payload_sha256);
+  }
   void load_outcomes(const std::vector<TransferId>& ids, const std::function<void()>& callback) override;
   void start_survey(const SurveyRequest& request) override;
 

@@ -146,6 +146,31 @@ TEST_F(KeyTest, NodesOneRotationStepApartCommunicateAndRetiredKeysFail) {
   EXPECT_TRUE(later_keys.verify_retired_signature(1, as_bytes("manifest"), old_signature));
 }
 
+TEST_F(KeyTest, OnlyGatewaysGetPayloadKeysAndTheyKeepEveryOne) {
+  cluster.nodes.push_back({.name = "archive", .id = 4, .role = Role::kArchive});
+  generate_missing_keys(cluster);
+  const auto get_active_id = [&] {
+    return derive_key_id(*NodeKeyRing(load_keys(1)).find_payload_public_key());
+  };
+  const auto list_gateway_ids = [&] { return NodeKeyRing(load_keys(4)).list_payload_key_ids(); };
+  const KeyId first_id = get_active_id();
+  EXPECT_FALSE(std::filesystem::exists(get_paths(1).payload_keys));
+  EXPECT_TRUE(NodeKeyRing(load_keys(1)).get_pair_keys(kPayloadKeyOwner).empty());
+  rotate_keys(cluster);
+  EXPECT_EQ(get_active_id(), first_id);
+  const KeyId second_id = list_gateway_ids().at(1);
+  rotate_keys(cluster);
+  retire_previous_keys(cluster);
+  EXPECT_EQ(get_active_id(), second_id);
+  for (const Path& path : {get_payload_keys_path(cluster), cluster.key_directory / "archive"}) {
+    std::filesystem::remove_all(path);
+    generate_missing_keys(cluster);
+    EXPECT_THAT(list_gateway_ids(), testing::ElementsAre(second_id, first_id));
+  }
+  std::filesystem::remove(get_paths(4).payload_keys);
+  EXPECT_THAT([&] { load_keys(4); }, ThrowsMessage<Error>(HasSubstr("lacks payload key")));
+}
+
 TEST_F(KeyTest, InterruptedStagingIsNotFollowedByActivation) {
   EXPECT_EQ(rotate_keys(cluster), RotationStep::kStaged);
   std::filesystem::remove(get_paths(3).public_keys);

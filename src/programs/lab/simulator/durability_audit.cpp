@@ -54,11 +54,7 @@ bool is_spill_readable(const SimulationContext& context, const TransferId& id) {
                             &ObservedFile::name) == 0;
 }
 
-}  // namespace
-
-IntervalSet find_recoverable_ranges(const SimulatedNode& node, const TransferId& id,
-                                    const IntervalSet& ranges) {
-  const DurableCopy copy(node);
+IntervalSet find_intact_ranges(const DurableCopy& copy, const TransferId& id, const IntervalSet& ranges) {
   const auto& store = copy.store;
   IntervalSet recoverable;
   for (const PayloadDescriptor& descriptor : store->list_payloads()) {
@@ -74,14 +70,27 @@ IntervalSet find_recoverable_ranges(const SimulatedNode& node, const TransferId&
   return recoverable;
 }
 
+}  // namespace
+
+IntervalSet find_recoverable_ranges(const SimulatedNode& node, const TransferId& id,
+                                    const IntervalSet& ranges) {
+  return find_intact_ranges(DurableCopy(node), id, ranges);
+}
+
 void audit_durable_ranges(SimulationContext& context, const SimulatedNode& node, const TransferId& id,
                           const IntervalSet& ranges) {
   if (ranges.empty()) return;
   if (context.audited_bytes > kMaximumAuditedBytes && !std::has_single_bit(++context.excess_audit_count))
     return;
   context.audited_bytes += node.get_disk().get_used_bytes();
-  const IntervalSet lost = ranges - find_recoverable_ranges(node, id, ranges);
+  const DurableCopy copy(node);
   const NodeConfig& config = node.get_config();
+  for (const PayloadDescriptor& descriptor : copy.store->list_payloads()) {
+    if (config.role != Role::kStation || descriptor.is_encrypted) continue;
+    context.add_violation(Promise::kCustody, context.find_row_index(descriptor.id),
+                          fmt::format("{} holds the plaintext of a payload", config.name));
+  }
+  const IntervalSet lost = ranges - find_intact_ranges(copy, id, ranges);
   if (lost.empty() || (config.role == Role::kArchive && !is_spill_readable(context, id)) ||
       context.index_faults().find_corruption(config.id, id, context.get_time()))
     return;
