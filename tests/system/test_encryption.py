@@ -126,7 +126,9 @@ def test_station_holds_no_plaintext_of_a_pull(fleet, has_payload_key):
     samples = list_samples(restored[0]) + list_samples(shards[0])
     # The store also has deltas, which are shorter and which no station prefetches.
     sizes = {fleet.get_status(pull)["payload_bytes"] for pull in pulls}
-    chain_sizes = {32 * math.ceil(size_bytes / 16384) for size_bytes in sizes} - {32}  # The first state is a constant.
+    chain_sizes = {32 * math.ceil(size_bytes / 16384) for size_bytes in sizes} - {
+        32
+    }  # The first state is a constant.
     for path in fleet.store.glob("shards/data/*/*"):
         if path.stat().st_size in (sizes if path.name == "payload" else chain_sizes):
             samples.append(path.read_bytes()[-64:][:SAMPLE_BYTES])

@@ -14,6 +14,7 @@ class DecryptingReader final : public PayloadReader {
     return fragment;
   }
   std::optional<Path> get_file_path() const override { return std::nullopt; }
+  void defer_removal(MonotonicTime time) override { reader_->defer_removal(time); }
   std::uint64_t get_discard_unit_bytes() const override { return reader_->get_discard_unit_bytes(); }
 
  private:
