@@ -56,6 +56,14 @@ class ArchiveCluster:
         self.run_tool("keygen")
         self.format_store()
 
+    def remove_payload_key(self):
+        """Leaves the key files as release 0.4.0 writes them, so that no payload is encrypted."""
+        for path in list(self.directory.glob("keys/**/payload_keys")):
+            path.unlink()
+        for path in self.directory.glob("keys/*/public_keys"):
+            lines = path.read_text().splitlines(keepends=True)
+            path.write_text("".join(line for line in lines if not line.startswith("0 ")))
+
     def remove_archive_id(self):
         self.cluster_file.write_text(re.sub(r'id = "\w+"\n', "", self.cluster_file.read_text()))
 

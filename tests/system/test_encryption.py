@@ -29,15 +29,6 @@ def mixed_fleet(tmp_path):
     cluster.kill_nodes(*cluster.processes)
 
 
-def remove_payload_key(fleet):
-    """Leaves the key files as release 0.4.0 writes them."""
-    for path in list(fleet.directory.glob("keys/**/payload_keys")):
-        path.unlink()
-    for path in fleet.directory.glob("keys/*/public_keys"):
-        lines = path.read_text().splitlines(keepends=True)
-        path.write_text("".join(line for line in lines if not line.startswith("0 ")))
-
-
 def list_samples(content):
     return [content[len(content) * index // 4 :][:SAMPLE_BYTES] for index in (1, 2, 3)]
 
@@ -85,7 +76,7 @@ def check_encryption(fleet):
 @pytest.mark.parametrize("has_payload_key", [True, False])
 def test_station_holds_no_plaintext_of_a_push(fleet, has_payload_key):
     if not has_payload_key:
-        remove_payload_key(fleet)
+        fleet.remove_payload_key()
     fleet.start_nodes(*fleet.nodes)
     fleet.wait_for_file(push_content(fleet, write_checkpoint(fleet.directory, 1).read_bytes()))
     payload_directory = fleet.get_data_directory("sat-01") / "payload"
@@ -108,7 +99,7 @@ def test_station_holds_no_plaintext_of_a_push(fleet, has_payload_key):
 @pytest.mark.parametrize("has_payload_key", [True, False])
 def test_station_holds_no_plaintext_of_a_pull(fleet, has_payload_key):
     if not has_payload_key:
-        remove_payload_key(fleet)
+        fleet.remove_payload_key()
     fleet.start_nodes(*fleet.nodes)
     restored = [os.urandom(500_000), write_checkpoint(fleet.directory, 1).read_bytes()]
     for content in restored:
@@ -199,6 +190,7 @@ def test_pull_survives_a_replacement_of_keys(fleet, replaced_path, has_begun):
     fleet.kill_nodes(*fleet.processes)
     if has_begun:
         remove_path(fleet.get_data_directory("gs-01"))
+    remove_path(fleet.get_data_directory("archive-1") / "payload_keys")
     replace_keys(fleet, replaced_path)
     fleet.start_nodes(*fleet.nodes)
     wait_until(lambda: read_inbox(fleet) == [content])
@@ -206,7 +198,7 @@ def test_pull_survives_a_replacement_of_keys(fleet, replaced_path, has_begun):
 
 def test_gateway_without_the_payload_key_keeps_the_push_and_names_the_remedy(fleet):
     copy_path(fleet.directory / "keys", fleet.directory / "complete-keys")
-    remove_payload_key(fleet)
+    fleet.remove_payload_key()
     fleet.start_nodes("gs-01", "archive-1")
     remove_path(fleet.directory / "keys")
     copy_path(fleet.directory / "complete-keys", fleet.directory / "keys")

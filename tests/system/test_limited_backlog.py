@@ -106,7 +106,7 @@ def test_station_that_a_paused_backlog_has_filled_forwards_other_streams(mount_d
     fleet.start_nodes("sat-01", "gs-01")
     (tmp_path / "oversized").write_bytes(bytes(120 * MEBIBYTE))
     oversized = push_path(fleet, tmp_path / "oversized", stream="blocked")
-    successor = push_path(fleet, write_random_file(tmp_path / "file", 30 * MEBIBYTE), stream="blocked")
+    successor = push_path(fleet, write_random_file(tmp_path / "file", 22 * MEBIBYTE), stream="blocked")
     wait_until(lambda: fleet.get_status(successor, "sat-01")["reason_code"] == "waiting_for_station_storage")
     fleet.start_nodes("archive-1")
     fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "file", 8 * MEBIBYTE)))

@@ -99,7 +99,7 @@ def test_replaced_keys_are_synced_by_keygen_and_by_the_node(cluster, tmp_path, p
 def test_truncated_public_keys_cut_off_no_peer(cluster):
     log = restart_with_log(cluster, "sat-01")
     path = cluster.directory / "keys/sat-01/public_keys"
-    path.write_text("".join(path.read_text().splitlines(keepends=True)[:2]))
+    path.write_text("".join(path.read_text().splitlines(keepends=True)[:3]))  # Up to its own key.
     cluster.processes["sat-01"].send_signal(signal.SIGHUP)
     wait_until(lambda: "reloaded" in log.read_text())
     assert "lacks the key of node gs-01" in log.read_text()

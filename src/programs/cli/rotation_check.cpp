@@ -18,7 +18,7 @@ class DistributionCheck {
         read_key_records(get_key_paths(cluster, cluster.nodes.front()).public_keys);
     public_keys_id_ = format_hex(compute_public_keys_id(records));
     for (const KeyRecord& record : records) {
-      if (record.state == state)
+      if (record.state == state && record.node != kPayloadKeyOwner)
         pending_nodes_[cluster.get_node(record.node).name] = {format_hex(derive_key_id(record.key))};
     }
   }

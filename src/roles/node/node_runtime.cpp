@@ -14,6 +14,7 @@
 #include "format/plan/plan_file.h"
 #include "roles/node/data_permissions.h"
 #include "roles/node/known_nodes.h"
+#include "roles/node/known_payload_keys.h"
 #include "transport/link/ltp/plain_link_layer.h"
 
 namespace obt {
@@ -37,6 +38,7 @@ KeySet load_keys_and_removed_nodes(FileSystem& file_system, ClusterConfig& clust
   sync_key_files(file_system, cluster, self);
   const KnownNodes known_nodes(file_system, cluster, self);
   KeySet keys = load_key_set(cluster, self);
+  add_known_payload_keys(file_system, cluster, self, keys);
   known_nodes.store_nodes(cluster, keys);
   cluster = known_nodes.add_removed_nodes(std::move(cluster));
   return known_nodes.retire_removed_keys(std::move(keys));
