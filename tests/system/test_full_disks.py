@@ -274,7 +274,7 @@ def mount_shared_disk(mount_disk, fleet, size_mebibytes):
 
 
 def test_gateway_does_not_spill_onto_its_own_disk(mount_disk, fleet, tmp_path):
-    fleet.remove_payload_key()  # The file is then a link to its payload, and only a spill needs the space twice.
+    fleet.remove_payload_key()  # Then only a spill needs the space twice.
     mount_shared_disk(mount_disk, fleet, 110)
     fleet.start_nodes(*fleet.nodes)
     fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "file", 56 * MEBIBYTE)))
