@@ -49,7 +49,8 @@ TEST(PayloadCipherTest, CounterModeEqualsOpenSsl) {
 // Stations hold ciphertext across upgrades, and nodes of different processors must agree on it.
 TEST(PayloadCipherTest, CiphertextIsPinned) {
   const Bytes bundle = encode_bundle_bytes(encrypt_copy(generate_payload(1, 2 * kSegmentBytes + 5)));
-  EXPECT_EQ(format_hex(compute_sha256(bundle)), "PIN1");
+  EXPECT_EQ(format_hex(compute_sha256(bundle)),
+            "ee4685c954af68e3a10dd61654bde01db9fec59f84c2a783a23a4be1ae552844");
 }
 
 TEST(PayloadCipherTest, EachRangeIsEncryptedVerifiedAndDecryptedByItself) {

@@ -27,9 +27,9 @@ Manifest create_manifest(const Bytes& content) {
 }
 
 EncodedBundle encode_whole_payload(const PayloadDescriptor& descriptor, const Bytes& content) {
-  return encode_fragment_bundle(
-      {kStation, kGateway, kSimulationEpoch},
-      {descriptor, 0, Buffer::copy_from(content), kInitialChainState, compute_sha256(content)});
+  Fragment fragment{descriptor, 0, Buffer::copy_from(content), kInitialChainState, compute_sha256(content)};
+  fragment.checksums = compute_segment_checksums(fragment);
+  return encode_fragment_bundle({kStation, kGateway, kSimulationEpoch}, fragment);
 }
 
 std::uint64_t count_invalid_messages(HostileFleet& fleet, NodeId node) {
@@ -107,11 +107,15 @@ TEST(HostileStationTest, CannotReplaceTheContentOfAGenuineManifest) {
   const Catalog& catalog = fleet.get_engine(kGateway).get_catalog();
 
   ASSERT_TRUE(fleet.send_message(kGateway, encode_message(ManifestList{manifests})));
-  ASSERT_TRUE(fleet.send_bundle(kGateway, encode_whole_payload(descriptor, Bytes(1000, 9))));
-  fleet.run_for(40s);
-  EXPECT_FALSE(catalog.has_final_status(id));
+  for (const PayloadDescriptor& forged_descriptor : {describe_plaintext(descriptor), descriptor}) {
+    ASSERT_TRUE(fleet.send_bundle(kGateway, encode_whole_payload(forged_descriptor, Bytes(1000, 9))));
+    fleet.run_for(40s);
+    EXPECT_FALSE(catalog.has_final_status(id));
+  }
 
-  ASSERT_TRUE(fleet.send_bundle(kGateway, encode_whole_payload(descriptor, content)));
+  const auto genuine = std::get<Fragment>(decode_transfer_bundle(fleet.received_bundles.at(1)));
+  EXPECT_FALSE(std::ranges::equal(genuine.data.get_view(), content));
+  ASSERT_TRUE(fleet.send_bundle(kGateway, encode_fragment_bundle({kStation, kGateway}, genuine)));
   fleet.run_for(40s);
   EXPECT_EQ(catalog.find_status(id)->state, TransferState::kVisible);
 }
