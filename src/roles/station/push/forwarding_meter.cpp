@@ -30,12 +30,21 @@ Duration ForwardingMeter::estimate_delay(MonotonicTime now, std::uint64_t backlo
 
 void SlowForwardingDetector::start_measurement(MonotonicTime now, std::uint64_t target_bytes) {
   start_time_ = now;
-  remaining_bytes_ = target_bytes;
+  unacknowledged_bytes_ = undelivered_bytes_ = target_bytes;
 }
 
 void SlowForwardingDetector::record_acknowledgment(MonotonicTime now, std::uint64_t size_bytes) {
+  record_progress(now, unacknowledged_bytes_, size_bytes);
+}
+
+void SlowForwardingDetector::record_delivery(MonotonicTime now, std::uint64_t size_bytes) {
+  record_progress(now, undelivered_bytes_, size_bytes);
+}
+
+void SlowForwardingDetector::record_progress(MonotonicTime now, std::uint64_t& remaining_bytes,
+                                             std::uint64_t size_bytes) {
   if (!is_measuring()) return;
-  remaining_bytes_ -= std::min(remaining_bytes_, size_bytes);
+  remaining_bytes -= std::min(remaining_bytes, size_bytes);
   if (!is_measuring()) was_slow_ = now - start_time_ > kRateMeasurementTime;
 }
 

@@ -30,16 +30,21 @@ class ForwardingMeter {
 // Decides whether a backlog moves at less than a minimum rate. Idle time and latency do not count against it.
 class SlowForwardingDetector {
  public:
-  // The current measurement ends once target_bytes are acknowledged.
+  // The current measurement ends once target_bytes are acknowledged, or delivered. Nobody acknowledges what
+  // was on its way when another station delivered the file.
   void start_measurement(MonotonicTime now, std::uint64_t target_bytes);
   void record_acknowledgment(MonotonicTime now, std::uint64_t size_bytes);
-  bool is_measuring() const { return remaining_bytes_ > 0; }
+  void record_delivery(MonotonicTime now, std::uint64_t size_bytes);
+  bool is_measuring() const { return unacknowledged_bytes_ > 0 && undelivered_bytes_ > 0; }
   // Whether the last or the current measurement exceeds kRateMeasurementTime.
   bool is_slow(MonotonicTime now) const;
 
  private:
+  void record_progress(MonotonicTime now, std::uint64_t& remaining_bytes, std::uint64_t size_bytes);
+
   MonotonicTime start_time_;
-  std::uint64_t remaining_bytes_ = 0;
+  std::uint64_t unacknowledged_bytes_ = 0;
+  std::uint64_t undelivered_bytes_ = 0;
   bool was_slow_ = false;
 };
 

@@ -6,6 +6,7 @@
 namespace obt {
 namespace {
 
+constexpr Duration kDeliverySampleInterval = 250ms;
 constexpr std::string_view kDrainingRecord = "draining";
 // Storage for this much downlink time is never pinned, so that a file of any size passes through at full
 // rate.
@@ -161,7 +162,21 @@ void PushForwarder::update_slow_detector() {
         compute_capacity_bytes(downlink, kRateMeasurementTime) / kMaximumDownlinkRatio;
     slow_detector_.start_measurement(context_.get_time(),
                                      std::min(minimum_bytes, unforwarded_bytes_.get_total()));
+    delivery_timer_.arm_after(kDeliverySampleInterval);
   }
+}
+
+void PushForwarder::sample_deliveries() {
+  const auto previous_bytes = std::exchange(delivered_bytes_, {});
+  if (!slow_detector_.is_measuring()) return;
+  for (const NodeId peer : peers_.get_open_peers()) {
+    if (context_.is_orbital(peer)) continue;
+    const std::uint64_t size_bytes = delivered_bytes_[peer] = flows_.get_flow(peer).get_delivered_bytes();
+    if (previous_bytes.contains(peer))
+      slow_detector_.record_delivery(context_.get_time(), size_bytes - previous_bytes.at(peer));
+  }
+  update_slow_detector();
+  delivery_timer_.arm_after(kDeliverySampleInterval);
 }
 
 std::optional<Duration> PushForwarder::estimate_forwarding_delay() const {

@@ -59,6 +59,7 @@ class PushForwarder {
   void update_entry(const CustodyEntry& entry);
   bool do_gateways_accept_data() const;
   void update_slow_detector();
+  void sample_deliveries();
   void offer_to_gateway(const CustodyEntry& entry);
   void reevaluate_entry(const CustodyEntry& entry);
   std::string select_share_name(const CustodyEntry& entry) const;
@@ -94,6 +95,8 @@ class PushForwarder {
   ByteTotal unforwarded_bytes_;
   ForwardingMeter meter_;
   SlowForwardingDetector slow_detector_;
+  std::map<NodeId, std::uint64_t> delivered_bytes_;  // To the open ground peers, at the last sample.
+  Timer delivery_timer_{context_.loop, [this] { sample_deliveries(); }};
   FairQueue shares_;
   UrgencyTable urgencies_{std::bind_front(&PushForwarder::estimate_delay, this)};
   std::set<TransferId> pin_candidates_;
