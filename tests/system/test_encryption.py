@@ -221,8 +221,9 @@ def test_old_satellite_continues_unencrypted_until_its_upgrade(mixed_fleet):
         assert read_published_file(fleet, push_content(fleet, content)) == content
         put_shard(fleet, content[::-1])
         pulled_contents.append(content[::-1])
-        request_pull(fleet, "shard")
-        wait_until(lambda: read_inbox(fleet) == pulled_contents)
+        pull = request_pull(fleet, "shard")
+        wait_until(lambda: fleet.get_status(pull)["state"] == "visible")
+        assert read_inbox(fleet) == pulled_contents
 
     fleet.upgrade_nodes("archive-1")
     fleet.run_tool("keygen")
