@@ -149,8 +149,9 @@ void Publisher::supply_from_file(const TransferId& id, const Path& path) {
 
 void Publisher::supply_from_copy(const TransferId& id, const TransferId& copy_id, const Content& content) {
   if (StreamPublisher* stream = find_stream(id)) {
-    stream->set_source(id, ForeignPayload{context_->environment.store.open_reader(copy_id),
-                                          std::make_shared<Content>(content), /*may_be_linked=*/true});
+    stream->set_source(
+        id, ForeignPayload{context_->environment.store.open_reader(copy_id),
+                           std::make_shared<Manifest>(Manifest{.content = content}), /*may_be_linked=*/true});
   }
 }
 

@@ -32,6 +32,7 @@ class ParallelVerifier {
     const bool is_encrypted = fragment.descriptor.is_encrypted;
     validity_.push_back(is_valid && (!is_encrypted || has_valid_checksums(fragment)));
     if (!is_valid || is_encrypted) return;
+    fragment.checksums.clear();  // A peer may have sent any number of them.
 
     const std::uint64_t chain_bytes = prepare_inner_states(fragment);
     for (std::uint64_t offset = range.begin; offset < range.end; offset += chain_bytes) {

@@ -219,7 +219,8 @@ void ContentFetcher::handle_reply(NodeId holder, const ReadReply& reply, const B
     return target.pending_ranges.remove_range(read->range);
   if (read->encoding == Encoding::kPayload) entry->receiving.add_range(read->range);
   context_.store.write_fragment(
-      {target.descriptor, read->range.begin, data, reply.begin_state, reply.end_state, reply.inner_states},
+      {target.descriptor, read->range.begin, data, reply.begin_state, reply.end_state, reply.inner_states,
+       /*payload_tag=*/0, reply.checksums},
       std::bind_front(&ContentFetcher::handle_write_outcome, this, holder, *read, fetch.payload_tag));
 }
 

@@ -25,9 +25,11 @@ std::optional<NeighborMessage> compose_reply(ServedRead& served, const FragmentF
   try {
     Fragment fragment = served.source->read_fragment(served.read.get_range());
     if (filter_fragment && !filter_fragment(fragment)) return std::nullopt;
-    return NeighborMessage{ReadReply{reply.number, ReadOutcome::kData, fragment.begin_state,
-                                     fragment.end_state, std::move(fragment.inner_states)},
-                           fragment.data};
+    if (!fragment.descriptor.is_encrypted) fragment.checksums.clear();
+    return NeighborMessage{
+        ReadReply{reply.number, ReadOutcome::kData, fragment.begin_state, fragment.end_state,
+                  std::move(fragment.inner_states), std::move(fragment.checksums)},
+        fragment.data};
   } catch (const Error& error) {
     served.error = error;
     if (served.source->computes_states && error.get_code() == ErrorCode::kMalformedData)

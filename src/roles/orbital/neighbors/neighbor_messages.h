@@ -68,8 +68,9 @@ struct ReadReply {
   ChainState begin_state{};
   ChainState end_state{};
   std::vector<ChainState> inner_states;
+  std::vector<std::uint32_t> checksums;  // Of an encrypted payload.
 
-  OBT_FIELDS(number, outcome, begin_state, end_state, inner_states)
+  OBT_FIELDS(number, outcome, begin_state, end_state, inner_states, checksums)
 };
 
 struct NeighborMessage {
