@@ -29,7 +29,11 @@ FragmentFilter create_lying_filter(SeededRandom& random) {
     spdlog::info("FAULT lie={} about offset {}", static_cast<int>(lie), fragment.offset);
     fragment.data = Buffer::copy_from(fragment.data.get_view());
     fragment.data.get_view()[random.draw_integer(0, fragment.data.size() - 1)] ^= 1;
-    if (lie == kConsistentData) recompute_chain_states(fragment);
+    if (lie == kConsistentData && fragment.descriptor.is_encrypted) {
+      fragment.checksums = compute_segment_checksums(fragment);
+    } else if (lie == kConsistentData) {
+      recompute_chain_states(fragment);
+    }
     if (lie == kWrongSize) fragment.data = fragment.data.get_slice(0, fragment.data.size() / 2);
     return lie != kSilence;
   };
