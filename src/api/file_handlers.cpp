@@ -337,6 +337,7 @@ HttpResponse delete_file(const ApiCall& call) {
 }
 
 HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& file) {
+  call.check_mirror();
   call.node.get_catalog().wait_until_durable();
   const bool has_reappeared =
       (file.is_deleted || file.is_missing) && file.direction == Direction::kPush &&
@@ -355,6 +356,7 @@ HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& fi
     call.get_published_files().delete_files({&file, 1});
     record_inbox_deletions(call, {&file, 1});
   }
+  call.confirm_mirrored_deletions();
   JsonWriter document = describe_transfer(call.get_transfer(), call.get_name_lookup(), call.token);
   if (const auto pushes = call.get_published_files().list_other_pushes_at_path(file); !pushes.empty())
     document.add_field("path_shared_with", pushes.front().id);
@@ -378,6 +380,7 @@ HttpResponse prune_files(const ApiCall& call) {
   if (call.query.contains("older_than"))
     rule.published_before = call.get_snapshot().time - parse_parameter(call.query, "older_than", parse_age);
   const bool is_dry_run = get_boolean_parameter(call.query, "dry_run");
+  if (!is_dry_run) call.check_mirror();
   const std::uint64_t rebuild_count = call.node.get_catalog().get_rebuild_count();
   call.wait_until_caught_up(/*ends_if_store_is_full=*/!selects_vanished);
   const CatalogQuery query = parse_file_query(call);
@@ -433,6 +436,7 @@ HttpResponse prune_files(const ApiCall& call) {
     }
   }
   deletion_error.throw_if_set();
+  if (!is_dry_run) call.confirm_mirrored_deletions();
   call.node.get_catalog().check_rebuild_count(rebuild_count);
   JsonWriter document;
   if (rule.published_before) document.add_field("published_before", rule.published_before);
@@ -455,7 +459,11 @@ HttpResponse abandon_lost_files(const ApiCall& call) {
   std::uint64_t file_count = 0;
   published_files.visit_lost_files([&](const std::vector<TransferStatus>& files) {
     require_connection(call);
-    if (!is_dry_run) published_files.delete_files(files);
+    if (!is_dry_run) {
+      call.check_mirror();
+      published_files.delete_files(files);
+      call.confirm_mirrored_deletions();
+    }
     for (const TransferStatus& file : files) {
       if (++file_count <= kDefaultPageSize) listed_files.emplace_back(file).is_deleted = !is_dry_run;
     }

@@ -159,7 +159,9 @@ HttpResponse delete_group_step(const ApiCall& call) {
   }
   std::vector<TransferStatus> members = list_step_members(steps);
   for (const TransferStatus& member : members) authorize_stream(call.token, member.stream);
+  call.check_mirror();
   files.delete_files(members);
+  call.confirm_mirrored_deletions();
   for (TransferStatus& member : members) member.is_deleted = true;
   return make_step_listing(call, {}, steps, std::move(members));
 }

@@ -28,6 +28,11 @@ struct ApiCall {
   // ends_if_store_is_full, and must then tolerate an incomplete catalog.
   void wait_until_caught_up(bool ends_if_store_is_full = false,
                             bool NodeSnapshot::*sufficient_state = nullptr) const;
+  // Call the first before a change of the store, and the others before its reply. They do nothing without a
+  // mirror, and throw kUnavailable if it fails.
+  void check_mirror() const;
+  void confirm_mirrored_deletions() const;
+  void confirm_mirrored_shards(const std::vector<std::string>& objects) const;
   NodeNameLookup get_name_lookup() const;
   NodeId get_node_parameter() const;    // kNoNode if `node` is absent.
   TransferStatus get_transfer() const;  // Throws kNotFound.

@@ -1,4 +1,5 @@
 // Requests for the shards in an archive node's store.
+#include <ranges>
 #include <thread>
 
 #include "api/authorization.h"
@@ -82,6 +83,7 @@ HttpResponse verify_shard(const ApiCall& call) {
   if (!is_shard_intact(get_store(call), shard))
     throw Error(ErrorCode::kNotFound, "the archive has lost the data of shard '{}': put it again",
                 shard.object);
+  call.confirm_mirrored_shards({shard.object});  // The client then skips its put.
   return make_shard_listing({}, select_payloads(get_store(call), {shard}));
 }
 
@@ -146,8 +148,10 @@ bool delete_expired_shards(const ApiCall& call, const std::string& prefix, const
   ObjectStore& store = get_store(call);
   std::vector<ShardEntry> shards = list_shards(store, prefix + '/');
   std::vector<BlockingJob> checks;
-  for (std::string& name : list_newest_shards(shards, rule.kept_count)) {
-    checks.emplace_back([&store, name = std::move(name)] {
+  const std::vector<std::string> kept_names = list_newest_shards(shards, rule.kept_count);
+  checks.reserve(kept_names.size());
+  for (const std::string& name : kept_names) {
+    checks.emplace_back([&] {
       if (!find_shard_entry(store, name)) throw Error(ErrorCode::kNotFound, "shard '{}' is deleted", name);
     });
   }
@@ -169,10 +173,15 @@ bool delete_expired_shards(const ApiCall& call, const std::string& prefix, const
         std::span(shards).subspan(index, std::min(kShardsPerDeletion, shards.size() - index));
     try {
       if (deletion_time) {
+        call.check_mirror();
+        if (index == 0)
+          call.confirm_mirrored_shards(kept_names);  // The mirror lacks one whose put has failed.
         call.get_published_files().delete_shards(
             {{batch.begin(), batch.end()}, deletion_time},
             [&] { return read_shard_usage(get_store(call), usage, UsageScope::kCurrent); },
             confirm_kept_shards);
+        const auto names = std::views::transform(batch, &ShardEntry::object);
+        call.confirm_mirrored_shards({names.begin(), names.end()});
       }
     } catch (const KeptShardDeleted&) {
       return false;
@@ -202,12 +211,14 @@ HttpResponse put_shard(const ApiCall& call) {
                 *call.request.body_bytes, kMaximumPayloadBytes);
   }
   upload.size_bytes = call.request.body_bytes;
+  call.check_mirror();
   UploadPermit permit(call.request);
   upload.source = std::bind_front(&UploadPermit::read_body, &permit, call.request.read_body);
   upload.thread_count = permit.get_thread_count();
   try {
-    return make_json_response(
-        describe_shard({upload.object, call.node.get_archive().put_shard(upload), upload.time}));
+    const Content content = call.node.get_archive().put_shard(upload);
+    call.confirm_mirrored_shards({upload.object});
+    return make_json_response(describe_shard({upload.object, content, upload.time}));
   } catch (const Error& error) {
     if (upload.may_replace || error.get_code() != ErrorCode::kAlreadyExists) throw;
     throw ForbiddenError(fmt::format("{}: token '{}' has the role {}, but replacing a shard needs admin",
@@ -241,9 +252,11 @@ HttpResponse delete_shard(const ApiCall& call) {
     throw Error(ErrorCode::kAlreadyExists, "pull {} has yet to read shard '{}': wait for it, or abandon it",
                 to_string(pulls.at(shard.object)), shard.object);
   }
+  call.check_mirror();
   call.get_published_files().delete_shards({{shard}, std::chrono::system_clock::now()}, [&] {
     return read_shard_usage(get_store(call), usage, UsageScope::kCurrent);
   });
+  call.confirm_mirrored_shards({shard.object});
   return make_json_response(describe_shard(shard));
 }
 

@@ -56,6 +56,12 @@ void check_distinct_stores(ObjectStore& source, ObjectStore& destination) {
                 destination.format_location(""));
 }
 
+void claim_destination(const StoreCopier& copier, const ArchiveIds& ids, const CopyCursor& cursor) {
+  if (is_claimed(copier.get_destination(), ids)) return;
+  copier.write_record(kCopyCursorKey, encode_record(cursor));  // An interruption then causes no scrub.
+  copier.write_record(kFirstCopyKey, encode_record(ids));
+}
+
 // The staging of a killed copy looks like that of a running one. kLastDiscardKey is written between the
 // listing and the removals, so a running copy that loses a write finds that record changed.
 void discard_earlier_staging(const StoreCopier& copier) {
@@ -148,21 +154,32 @@ void save_cursor(const StoreCopier& copier, const CopyCursor& cursor,
 
 }  // namespace
 
+void check_copy_destination(ObjectStore& source, ObjectStore& destination) {
+  const ArchiveIds ids = read_archive_ids(source);
+  check_destination(destination, ids);
+  if (has_any_id(destination, ids)) check_distinct_stores(source, destination);
+}
+
+void claim_copy_destination(ObjectStore& source, ObjectStore& destination) {
+  claim_destination({source, destination, /*trusts_destination=*/true}, read_archive_ids(source),
+                    {source.format_location(kIdentityKey)});
+}
+
 ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination,
-                               const StoreMigration& migrate_destination, CopyMode mode) {
+                               const StoreMigration& migrate_destination, CopyMode mode,
+                               const StoreCopyOptions& options) {
   const ArchiveIds ids = read_archive_ids(source);
   if (ids.empty())
     throw Error(ErrorCode::kNotFound, "{} does not exist, so the source is no archive",
                 source.format_location(kIdentityKey));
   // A store that is unmounted meanwhile must not pass for an empty one.
   source.set_write_check([&store = source.get_unguarded_store(), ids] { return has_any_id(store, ids); });
-  check_destination(destination, ids);
-  if (has_any_id(destination, ids)) check_distinct_stores(source, destination);
+  check_copy_destination(source, destination);
   const bool is_first_copy = !is_claimed(destination, ids);
   const std::optional<CopyCursor> stored_cursor =
       mode == CopyMode::kScrub || is_first_copy ? std::nullopt : load_cursor(source, destination);
   CopyCursor cursor = stored_cursor.value_or(CopyCursor{source.format_location(kIdentityKey)});
-  StoreCopier copier(source, destination, /*trusts_destination=*/stored_cursor || is_first_copy);
+  StoreCopier copier(source, destination, /*trusts_destination=*/stored_cursor || is_first_copy, options);
   std::optional<Bytes> last_discard = destination.read_record(kLastDiscardKey);
   for (int attempt_count = 1;; ++attempt_count) {
     DeferredError error;
@@ -173,10 +190,7 @@ ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination,
         cursor = {.source_location = cursor.source_location, .uncopied_files = cursor.uncopied_files};
         logs.emplace(copier, cursor).read_new_records();
       }
-      if (!is_claimed(destination, ids)) {
-        copier.write_record(kCopyCursorKey, encode_record(cursor));  // An interruption then causes no scrub.
-        copier.write_record(kFirstCopyKey, encode_record(ids));
-      }
+      claim_destination(copier, ids, cursor);
       if (!destination.is_remote())
         destination.set_write_check(
             [&store = destination.get_unguarded_store(), ids] { return is_claimed(store, ids); });

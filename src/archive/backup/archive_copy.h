@@ -17,6 +17,11 @@ enum class CopyMode {
 // copied. Throws kAlreadyExists if `destination` has anything that `source` did not have. It replaces the
 // write checks of both stores.
 ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination,
-                               const StoreMigration& migrate_destination, CopyMode mode);
+                               const StoreMigration& migrate_destination, CopyMode mode,
+                               const StoreCopyOptions& options = {});
+// Throws unless `destination` is empty, or is a copy of the archive in `source`.
+void check_copy_destination(ObjectStore& source, ObjectStore& destination);
+// Call it after that check, which `destination` then passes whatever is written to it.
+void claim_copy_destination(ObjectStore& source, ObjectStore& destination);
 
 }  // namespace obt

@@ -155,11 +155,11 @@ void ArchiveFileCopy::record_complete_streams() const {
   ObjectStore& destination = copier_.get_destination();
   copier_.try_job([&] {
     const auto stream_keys = std::views::keys(snapshots);
-    visit_in_parallel({stream_keys.begin(), stream_keys.end()}, kRecordThreadCount,
-                      [&](const std::string& stream_key) {
-                        const KeyList keys = list_stream_directories(destination, stream_key);
-                        if (!keys.empty()) snapshots.at(stream_key) = {keys.back(), keys.size()};
-                      });
+    copier_.visit_in_parallel({stream_keys.begin(), stream_keys.end()}, kRecordThreadCount,
+                              [&](const std::string& stream_key) {
+                                const KeyList keys = list_stream_directories(destination, stream_key);
+                                if (!keys.empty()) snapshots.at(stream_key) = {keys.back(), keys.size()};
+                              });
     const CopiedStreams stored_snapshots = load_snapshots(destination);
     snapshots.insert(stored_snapshots.begin(), stored_snapshots.end());
     std::erase_if(snapshots, [](const auto& entry) { return entry.second.file_count == 0; });
@@ -215,15 +215,16 @@ void ArchiveFileCopy::list_unlogged_files() {
   KeyList keys{kObjectsKey, kRecoveredKey};
   for (int depth = 0; depth <= kDirectoryDepth; ++depth) {
     std::erase_if(keys, [&](const std::string& key) { return logged_directories.contains(key); });
-    visit_in_parallel(std::exchange(keys, {}), kRecordThreadCount, [&](const std::string& parent_key) {
-      KeyList children;
-      const std::optional<Error> error =
-          copier_.try_job([&] { children = copier_.get_source().list_descendants(parent_key, 1); });
-      const std::scoped_lock lock(mutex_);
-      // A directory may be removed with its last file.
-      if (error && error->get_code() != ErrorCode::kNotFound) errors_.emplace(parent_key, *error);
-      std::ranges::move(children, std::back_inserter(keys));
-    });
+    copier_.visit_in_parallel(
+        std::exchange(keys, {}), kRecordThreadCount, [&](const std::string& parent_key) {
+          KeyList children;
+          const std::optional<Error> error =
+              copier_.try_job([&] { children = copier_.get_source().list_descendants(parent_key, 1); });
+          const std::scoped_lock lock(mutex_);
+          // A directory may be removed with its last file.
+          if (error && error->get_code() != ErrorCode::kNotFound) errors_.emplace(parent_key, *error);
+          std::ranges::move(children, std::back_inserter(keys));
+        });
   }
   unlogged_keys_ = std::move(keys);
 }
@@ -371,15 +372,15 @@ void ArchiveFileCopy::remove_deleted_files(std::uint64_t end_deletion_index) {
   std::erase_if(unremoved_keys_, [&](const std::string& key) {
     return !is_applied(key) && !std::ranges::binary_search(cursor_.unremoved_keys, key);
   });
-  visit_in_parallel({removable_keys.begin(), removable_keys.end()}, kRecordThreadCount,
-                    [&](const std::string& key) {
-                      if (!is_applied(key)) return;
-                      copier_.run_job(key, [&] {
-                        copier_.remove_file(key);
-                        const std::scoped_lock lock(mutex_);
-                        unremoved_keys_.erase(key);
-                      });
-                    });
+  copier_.visit_in_parallel({removable_keys.begin(), removable_keys.end()}, kRecordThreadCount,
+                            [&](const std::string& key) {
+                              if (!is_applied(key)) return;
+                              copier_.run_job(key, [&] {
+                                copier_.remove_file(key);
+                                const std::scoped_lock lock(mutex_);
+                                unremoved_keys_.erase(key);
+                              });
+                            });
   for (const auto& [key, deletion] : deletions_) {
     if (is_applied(key)) settled_files_.try_emplace(deletion.sha256, key);
   }

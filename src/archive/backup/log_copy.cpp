@@ -22,19 +22,6 @@ std::optional<std::uint64_t> parse_record_index(const std::string& key) {
   return end == name.data() + kIndexDigitCount ? std::optional(index) : std::nullopt;
 }
 
-// A commit may have been rebuilt in a later format, and earlier releases rewrote a finished deletion.
-Bytes normalize_record(const std::string& key, const Bytes& record) {
-  if (key.starts_with(kPublicationLogsKey)) {
-    auto commit = decode_record<CommitRecord>(key, record);
-    commit.lost_ids.clear();  // The intents of a copy lack them.
-    return encode_record(commit);
-  }
-  if (!key.starts_with(kDeletionLogKey)) return record;
-  auto deletion = decode_record<DeletionRecord>(key, record);
-  deletion.is_finished = true;
-  return encode_record(deletion);
-}
-
 void add_decision(LogContents& contents, const std::string& log_key, const Decision& decision,
                   bool is_committed, bool is_logged_in_destination) {
   const Manifest& manifest = decision.manifest;
@@ -80,8 +67,8 @@ void LogCopy::read_new_records() {
   KeyList log_keys;
   std::ranges::remove_copy(std::views::keys(logs_), std::back_inserter(log_keys),
                            std::string(kDeletionLogKey));
-  visit_in_parallel(log_keys, kRecordThreadCount,
-                    [&](const std::string& log_key) { read_log(log_key, logs_.at(log_key)); });
+  copier_.visit_in_parallel(log_keys, kRecordThreadCount,
+                            [&](const std::string& log_key) { read_log(log_key, logs_.at(log_key)); });
 }
 
 // An epoch names the ends of the logs, so it is read before them.
@@ -93,7 +80,7 @@ void LogCopy::read_epochs() {
     const std::optional<Bytes> copy = copier_.read_intact_record(destination_, key);
     if (copy && (!source_.find_absent_objects({key}).empty() ||
                  copier_.read_intact_record(source_, key).value_or(*copy) != *copy))
-      refuse_destination(key);
+      throw make_divergence_error(destination_, key);
   }
   for (const std::string& key : source_.list_descendants(kEpochsKey, 1)) {
     const std::optional<Bytes> record = copier_.read_intact_record(source_, key);
@@ -169,10 +156,8 @@ LogCopy::Record LogCopy::read_record(const RecordLog& source_log, std::uint64_t 
   Record record{.index = index, .copy = read_copy(key)};
   record.original = copier_.read_intact_record(source_, key);
   if (record.copy &&
-      (record.original ? record.copy != record.original &&
-                             normalize_record(key, *record.copy) != normalize_record(key, *record.original)
-                       : index >= end_index))
-    refuse_destination(key);
+      (record.original ? !are_records_equal(key, *record.copy, *record.original) : index >= end_index))
+    throw make_divergence_error(destination_, key);
   if (!key.starts_with(kPublicationLogsKey)) return record;
 
   const std::string intent_key = source_log.format_key(index, kIntentSuffix);
@@ -240,9 +225,9 @@ void LogCopy::report_gaps(const RecordLog& source_log, const Log& log) {
 void LogCopy::write_remaining_records(std::uint64_t end_deletion_index) {
   const UnwrittenRecords deletions = std::exchange(contents_.unwritten_logs[kDeletionLogKey], {});
   const auto log_keys = std::views::keys(contents_.unwritten_logs);
-  visit_in_parallel({log_keys.begin(), log_keys.end()}, kRecordThreadCount, [&](const std::string& log_key) {
-    write_log_records(copier_, contents_.unwritten_logs.at(log_key));
-  });
+  copier_.visit_in_parallel(
+      {log_keys.begin(), log_keys.end()}, kRecordThreadCount,
+      [&](const std::string& log_key) { write_log_records(copier_, contents_.unwritten_logs.at(log_key)); });
   const std::uint64_t end_index = std::min(end_deletion_index, logs_.at(kDeletionLogKey).end_index);
   write_log_records(copier_, deletions, RecordLog(source_, kDeletionLogKey).format_key(end_index));
   for (const std::string& key : epoch_keys_) copier_.copy_record(key);
@@ -259,13 +244,6 @@ void LogCopy::save_log_ends(std::uint64_t end_deletion_index, CopyCursor& next_c
     if (!record.ids.empty()) index = std::max(index, record_index + 1);
   }
   next_cursor.log_ends[kDeletionLogKey] = std::min(index, end_deletion_index);
-}
-
-void LogCopy::refuse_destination(const std::string& key) const {
-  throw Error(
-      ErrorCode::kAlreadyExists,
-      "{} is not from the source, so the destination is newer or another archive: copy to an empty store",
-      destination_.format_location(key));
 }
 
 }  // namespace obt

@@ -52,7 +52,6 @@ class LogCopy {
   void read_snapshot(const std::string& key, const std::set<std::string>& copied_keys, Log& log);
   void add_record(const RecordLog& source_log, const Record& record, Log& log);
   void report_gaps(const RecordLog& source_log, const Log& log);
-  [[noreturn]] void refuse_destination(const std::string& key) const;
 
   StoreCopier& copier_;
   const CopyCursor& cursor_;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "archive/files/deletion_record.h"
 #include "archive/publication/publication_log.h"
 #include "base/core/parallel_jobs.h"
 
@@ -20,16 +21,42 @@ std::string format_decision_key(const std::string& commit_key, const Decision& d
   return format_decided_key(Path(commit_key).parent_path().filename(), decision.manifest, decision.sequence);
 }
 
+// A commit may have been rebuilt in a later format, and earlier releases rewrote a finished deletion.
+Bytes normalize_record(const std::string& key, const Bytes& record) {
+  if (key.starts_with(kPublicationLogsKey)) {
+    auto commit = decode_record<CommitRecord>(key, record);
+    commit.lost_ids.clear();  // The intents of a copy lack them.
+    return encode_record(commit);
+  }
+  if (!key.starts_with(kDeletionLogKey)) return record;
+  auto deletion = decode_record<DeletionRecord>(key, record);
+  deletion.is_finished = true;
+  return encode_record(deletion);
+}
+
+Bytes omit_staged_objects(const std::string& key, ByteView bytes) {
+  auto intent = decode_record<IntentRecord>(key, bytes);
+  for (Proposal& proposal : intent.proposals) proposal = {proposal.decision};
+  return encode_record(intent);
+}
+
 // An intact intent of an interrupted copy stays. Its objects are exposed or discarded, as after any crash.
-void write_intent(const StoreCopier& copier, const UnwrittenRecord& record,
+// Returns false if another gateway has written the whole batch to the mirror, which may have deleted its
+// files.
+bool write_intent(const StoreCopier& copier, const UnwrittenRecord& record,
                   std::span<const StagedCopy> objects) {
   const auto& [commit_key, commit] = record;
-  if (!is_commit_key(commit_key)) return;
+  if (!is_commit_key(commit_key)) return true;
   ObjectStore& destination = copier.get_destination();
   const std::string key = Path(commit_key).replace_extension(kIntentSuffix);
   const Bytes intent = create_intent(commit_key, commit.value(), objects);
-  if (!destination.create_record(key, intent) && !copier.read_intact_record(destination, key))
-    destination.replace_record(key, intent);
+  if (destination.create_record(key, intent)) return true;
+  const std::optional<Bytes> stored_intent = copier.read_intact_record(destination, key);
+  if (!stored_intent) destination.replace_record(key, intent);
+  if (!stored_intent || !copier.get_options().is_mirror) return true;
+  if (omit_staged_objects(key, *stored_intent) != create_intent(commit_key, *commit))
+    throw make_divergence_error(destination, key);
+  return !destination.read_record(commit_key);
 }
 
 void write_unwritten_record(const StoreCopier& copier, const UnwrittenRecord& record) {
@@ -40,7 +67,14 @@ void write_unwritten_record(const StoreCopier& copier, const UnwrittenRecord& re
     throw Error(ErrorCode::kNotFound, "record {} was lost during the copy",
                 copier.get_source().format_location(key));
   }
-  copier.write_record(key, *bytes);
+  ObjectStore& destination = copier.get_destination();
+  if (destination.create_record(key, *bytes)) return;
+  const bool is_write_once =
+      copier.get_options().is_mirror && !key.ends_with(kSnapshotSuffix) && !key.ends_with(kIntentSuffix);
+  const std::optional<Bytes> copy =
+      is_write_once ? copier.read_intact_record(destination, key) : std::nullopt;
+  if (!copy) return destination.replace_record(key, *bytes);
+  if (!are_records_equal(key, *bytes, *copy)) throw make_divergence_error(destination, key);
 }
 
 // Files are staged in any order. Whichever thread completes the next batches writes them.
@@ -88,14 +122,25 @@ class LogFollower {
     is_writing_ = false;
   }
 
-  // After a failed write, as in a full destination, the files are still exposed.
+  // After a failed write, as in a full backup, the files are still exposed.
   void write_batch(Batch& batch) {
     std::ranges::sort(batch.objects, {}, [](const StagedCopy& copy) { return copy.object.descriptor.key; });
+    if (copier_.get_options().is_mirror) return write_mirrored_batch(batch);
     has_failed_ =
         has_failed_ || copier_.try_job([&] { write_intent(copier_, *batch.record, batch.objects); });
     for (const StagedCopy& object : std::exchange(batch.objects, {})) steps_.expose_file(object);
     has_failed_ = has_failed_ || copier_.try_job([&] { write_unwritten_record(copier_, *batch.record); });
     if (!has_failed_) records_.erase(batch.record);
+  }
+
+  // An error leaves is_writing_ set, so no later batch is written.
+  void write_mirrored_batch(Batch& batch) {
+    const bool should_expose = write_intent(copier_, *batch.record, batch.objects);
+    for (const StagedCopy& copy : std::exchange(batch.objects, {}))
+      should_expose ? steps_.expose_file(copy)
+                    : copier_.get_destination().discard_staging(copy.object.staging_name);
+    write_unwritten_record(copier_, *batch.record);
+    records_.erase(batch.record);
   }
 
   const StoreCopier& copier_;
@@ -121,11 +166,14 @@ void follow_logs(const StoreCopier& copier, UnwrittenLogs& logs, std::set<std::s
       followers.emplace_back(copier, records, steps).add_staging_jobs(file_keys, batch_jobs);
   }
   // These repair earlier batches, or have none.
-  visit_in_parallel({file_keys.begin(), file_keys.end()}, kObjectThreadCount, [&](const std::string& key) {
-    if (const std::optional<StagedCopy> object = steps.stage_file(key)) steps.expose_file(*object);
-  });
+  copier.visit_in_parallel({file_keys.begin(), file_keys.end()}, kObjectThreadCount,
+                           [&](const std::string& key) {
+                             if (const std::optional<StagedCopy> object = steps.stage_file(key))
+                               steps.expose_file(*object);
+                           });
   run_parallel_jobs(
-      batch_jobs.size(), [&](std::size_t index) { batch_jobs[index](); }, kObjectThreadCount);
+      batch_jobs.size(), [&](std::size_t index) { batch_jobs[index](); },
+      copier.limit_thread_count(copier.get_options().is_mirror ? kRecordThreadCount : kObjectThreadCount));
 }
 
 void write_log_records(const StoreCopier& copier, const UnwrittenRecords& records,
@@ -135,6 +183,16 @@ void write_log_records(const StoreCopier& copier, const UnwrittenRecords& record
     write_intent(copier, record, /*objects=*/{});
     write_unwritten_record(copier, record);
   }
+}
+
+bool are_records_equal(const std::string& key, const Bytes& first, const Bytes& second) {
+  return first == second || normalize_record(key, first) == normalize_record(key, second);
+}
+
+Error make_divergence_error(const ObjectStore& destination, const std::string& key) {
+  return {ErrorCode::kAlreadyExists,
+          "{} is not from the source, so the destination is newer or another archive: copy to an empty store",
+          destination.format_location(key)};
 }
 
 Bytes create_intent(const std::string& commit_key, ByteView commit, std::span<const StagedCopy> objects) {

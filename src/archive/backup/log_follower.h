@@ -24,6 +24,8 @@ void follow_logs(const StoreCopier& copier, UnwrittenLogs& logs, std::set<std::s
 // Writes the records before end_key in order, so an interruption leaves no gap.
 void write_log_records(const StoreCopier& copier, const UnwrittenRecords& records,
                        const std::optional<std::string>& end_key = std::nullopt);
+bool are_records_equal(const std::string& key, const Bytes& first, const Bytes& second);  // Of a log.
+Error make_divergence_error(const ObjectStore& destination, const std::string& key);
 // The source's intent names the source's staging. This one names `objects`, and leads to the same commit.
 Bytes create_intent(const std::string& commit_key, ByteView commit, std::span<const StagedCopy> objects = {});
 

@@ -51,11 +51,11 @@ class ShardCopier {
     if (copier_.trusts_destination()) copied_names_ = list_all_versions(destination_);
     std::map<std::string, NameVersions> names = copy_live_names();
     const auto tombstone_keys = std::views::keys(deletions_);
-    visit_in_parallel({tombstone_keys.begin(), tombstone_keys.end()}, kRecordThreadCount,
-                      [this](const std::string& key) {
-                        if (!lacks_successor(deletions_.at(key)))
-                          copier_.run_job(key, [&] { write_tombstone(key, deletions_.at(key)); });
-                      });
+    copier_.visit_in_parallel({tombstone_keys.begin(), tombstone_keys.end()}, kRecordThreadCount,
+                              [this](const std::string& key) {
+                                if (!lacks_successor(deletions_.at(key)))
+                                  copier_.run_job(key, [&] { write_tombstone(key, deletions_.at(key)); });
+                              });
     copy_unnamed_payloads();
     for (const char* parent_key : kOtherParentKeys) copy_children(parent_key);
     for (const char* parent_key : kTransientParentKeys) copy_children(parent_key);
@@ -66,7 +66,44 @@ class ShardCopier {
     copier_.run_job("shards", [this] { remove_obsolete_keys(); });
   }
 
+  void copy_names(const std::vector<std::string>& objects, LostShardPolicy policy,
+                  const std::vector<Sha256Digest>& payload_digests) {
+    lost_shard_policy_ = policy;
+    std::set<std::string> name_hashes;
+    for (const std::string& object : objects) name_hashes.insert(compute_name_hash(object));
+    copier_.visit_in_parallel({name_hashes.begin(), name_hashes.end()}, kRecordThreadCount,
+                              std::bind_front(&ShardCopier::copy_name, this));
+    const auto tombstone_keys = std::views::keys(deletions_);
+    copier_.visit_in_parallel({tombstone_keys.begin(), tombstone_keys.end()}, kRecordThreadCount,
+                              [this](const std::string& key) { write_tombstone(key, deletions_.at(key)); });
+    const auto file_digests = std::views::transform(
+        copied_file_digests_, [](const Sha256Digest& digest) { return format_hex(digest); });
+    copier_.visit_in_parallel({file_digests.begin(), file_digests.end()}, kRecordThreadCount,
+                              std::bind_front(&ShardCopier::copy_encoding_state, this));
+    for (const Sha256Digest& digest : payload_digests) copy_optional_payload(digest);
+    if (policy == LostShardPolicy::kReport) copy_children(kShardSequenceKey);
+  }
+
  private:
+  // A job's result is stored before the job is removed, so the destination gets at least one of them.
+  void copy_encoding_state(const std::string& file_digest) {
+    for (const std::string& key : list_revision_keys(source_, kShardCheckpointsKey, file_digest))
+      copier_.copy_expendable_record(key, std::nullopt);
+    for (const std::string& name : source_.list_prefixed_children(kShardJobsKey, file_digest))
+      copier_.copy_expendable_record(join_key(kShardJobsKey, name), std::nullopt);
+    const std::string key = format_recompressed_key(parse_digest(file_digest));
+    const std::optional<Bytes> record = copier_.read_intact_record(source_, key);
+    if (!record || copier_.read_intact_record(destination_, key) == record) return;
+    copy_optional_payload(decode_record<Content>(key, *record).payload_sha256);
+    copier_.write_record(key, *record);
+  }
+
+  // No shard is lost with it, and the collector may be removing it.
+  void copy_optional_payload(const Sha256Digest& sha256) {
+    const std::optional<Error> error = copier_.try_job([&] { copy_payload(sha256); });
+    if (error && !is_data_lost(*error)) copier_.report_error(format_location_key(sha256), *error);
+  }
+
   // A shard may be deleted in favor of one that was put after the listing, so each pass that finds a deletion
   // is followed by another. Returns the last listing.
   std::map<std::string, NameVersions> copy_live_names() {
@@ -85,7 +122,8 @@ class ShardCopier {
           name_hashes.push_back(name_hash);
       }
       auto previous_deletions = std::exchange(deletions_, {});
-      visit_in_parallel(name_hashes, kRecordThreadCount, std::bind_front(&ShardCopier::copy_name, this));
+      copier_.visit_in_parallel(name_hashes, kRecordThreadCount,
+                                std::bind_front(&ShardCopier::copy_name, this));
       const bool is_last_pass = deletions_.empty() || pass_count == kMaximumAttemptCount;
       if (is_last_pass) {
         for (const ShardEntry& entry : std::views::values(deletions_)) add_uncopied_shard(entry);
@@ -127,7 +165,8 @@ class ShardCopier {
         continue;
       const std::scoped_lock lock(mutex_);
       if (error || state.entry) finished_hashes_.insert(name_hash);
-      if (!error) return;
+      if (!error && state.entry) copied_file_digests_.insert(state.entry->content.sha256);
+      if (!error || (lost_shard_policy_ == LostShardPolicy::kIgnore && is_data_lost(*error))) return;
       if (state.entry || state.version.empty()) add_uncopied_shard(state.entry.value_or(ShardEntry()));
       const std::string subject =
           state.entry ? fmt::format("shard '{}'", state.entry->object) : "a shard's name";
@@ -228,7 +267,8 @@ class ShardCopier {
     const std::optional<Error> error = copier_.try_job([&] {
       const auto location = load_record<LocationRecord>(destination_, key);
       if (!location || !is_location_retained(destination_, key, condemned)) return;
-      verify_copy(destination_, *location, sha256);
+      if (!copier_.get_options().is_mirror || !copier_.trusts_destination())
+        verify_copy(destination_, *location, sha256);
       is_intact = true;
     });
     if (error && !is_data_lost(*error) && destination_.is_remote()) throw Error(*error);
@@ -238,14 +278,15 @@ class ShardCopier {
   void copy_location(const std::string& key, const LocationRecord& location, const Sha256Digest& sha256) {
     if (!location.is_inline()) {
       copier_.copy_object({location.payload_key, sha256});
+      // A mirror may be in another region, from which reads are slow and billed.
       copier_.copy_object(
-          {location.chain_key, compute_chain_sha256(destination_, location.payload_key, sha256)});
+          {location.chain_key, compute_chain_sha256(copier_.get_options().is_mirror ? source_ : destination_,
+                                                    location.payload_key, sha256)});
     }
     write_changed_record(key, encode_record(location));
   }
 
-  // Those of pending pulls, deltas and recompression. No shard is lost with one, and the collector may be
-  // removing it.
+  // Those of pending pulls, deltas and recompression.
   void copy_unnamed_payloads() {
     KeyList keys;
     const LocationKeys locations = list_all_locations(source_);
@@ -256,10 +297,8 @@ class ShardCopier {
     }
     for (const auto& [sha256, copied_keys] : copies)
       should_sweep_ |= !locations.contains(sha256) || copied_keys.size() > 1;
-    visit_in_parallel(keys, kRecordThreadCount, [&](const std::string& key) {
-      const Sha256Digest sha256 = parse_digest(parse_revision_name(Path(key).filename())->digest);
-      const std::optional<Error> error = copier_.try_job([&] { copy_payload(sha256); });
-      if (error && !is_data_lost(*error)) copier_.report_error(key, *error);
+    copier_.visit_in_parallel(keys, kRecordThreadCount, [&](const std::string& key) {
+      copy_optional_payload(parse_digest(parse_revision_name(Path(key).filename())->digest));
     });
   }
 
@@ -269,20 +308,20 @@ class ShardCopier {
     const bool has_retirements = retirement_keys_.contains(parent_key);
     const KeyList keys =
         has_retirements ? retirement_keys_.at(parent_key) : source_.list_descendants(parent_key, 1);
-    visit_in_parallel(copier_.omit_copied_keys(keys, parent_key), kRecordThreadCount,
-                      [&](const std::string& key) {
-                        copier_.run_job(key, [&] {
-                          const std::optional<Bytes> record = copier_.read_intact_record(source_, key);
-                          if (record && has_retirements &&
-                              std::ranges::any_of(decode_record<Retirement>(key, *record).entries,
-                                                  std::bind_front(&ShardCopier::lacks_successor, this)))
-                            return;  // A gateway would finish this deletion after a restore.
-                          if (record) return write_changed_record(key, *record);
-                          if (parent_key == kShardDeletionsKey) return copier_.copy_record(key);
-                          copier_.copy_expendable_record(
-                              key, is_key_sufficient ? std::optional(wrap_record({})) : std::nullopt);
-                        });
-                      });
+    copier_.visit_in_parallel(
+        copier_.omit_copied_keys(keys, parent_key), kRecordThreadCount, [&](const std::string& key) {
+          copier_.run_job(key, [&] {
+            const std::optional<Bytes> record = copier_.read_intact_record(source_, key);
+            if (record && has_retirements &&
+                std::ranges::any_of(decode_record<Retirement>(key, *record).entries,
+                                    std::bind_front(&ShardCopier::lacks_successor, this)))
+              return;  // A gateway would finish this deletion after a restore.
+            if (record) return write_changed_record(key, *record);
+            if (parent_key == kShardDeletionsKey) return copier_.copy_record(key);
+            copier_.copy_expendable_record(key,
+                                           is_key_sufficient ? std::optional(wrap_record({})) : std::nullopt);
+          });
+        });
   }
 
   // The destination's children of parent_key that a listing of the source lacks.
@@ -306,7 +345,7 @@ class ShardCopier {
         const KeyList copied_keys = destination_.list_descendants(parent_key, 1);
         if (!copied_keys.empty()) std::erase(keys, copied_keys.back());
       }
-      visit_in_parallel(keys, kRecordThreadCount, [&](const std::string& key) {
+      copier_.visit_in_parallel(keys, kRecordThreadCount, [&](const std::string& key) {
         if (!is_in_source(key)) destination_.remove_record(key);
       });
     }
@@ -335,6 +374,7 @@ class ShardCopier {
   ObjectStore& source_ = copier_.get_source();
   ObjectStore& destination_ = copier_.get_destination();
   std::map<std::string, NameVersions> copied_names_;  // Of a trusted destination, before this copy.
+  LostShardPolicy lost_shard_policy_ = LostShardPolicy::kReport;
   bool should_sweep_ = !copier_.trusts_destination();
   std::array<PayloadPartition, kObjectThreadCount> payload_partitions_;
   // The keys of Retirement records, by parent key. They are listed before the names, because a later record
@@ -345,10 +385,16 @@ class ShardCopier {
   std::map<std::string, ShardEntry> deletions_;  // By the key of the tombstone.
   std::map<std::string, std::uint64_t> uncopied_put_numbers_;  // The highest, by get_first_prefix().
   bool has_unknown_uncopied_shard_ = false;
+  std::set<Sha256Digest> copied_file_digests_;
 };
 
 }  // namespace
 
 void copy_shards(StoreCopier& copier) { ShardCopier(copier).copy_shards(); }
+
+void copy_shard_names(StoreCopier& copier, const std::vector<std::string>& objects, LostShardPolicy policy,
+                      const std::vector<Sha256Digest>& payload_digests) {
+  ShardCopier(copier).copy_names(objects, policy, payload_digests);
+}
 
 }  // namespace obt

@@ -5,6 +5,12 @@
 
 namespace obt {
 
-void copy_shards(StoreCopier& copier);  // Blocks and throws Error.
+enum class LostShardPolicy { kIgnore, kReport };
+
+// Both block and throw Error.
+void copy_shards(StoreCopier& copier);
+// Copies only the current versions of these names, with the state of their recompression, and these payloads.
+void copy_shard_names(StoreCopier& copier, const std::vector<std::string>& objects, LostShardPolicy policy,
+                      const std::vector<Sha256Digest>& payload_digests = {});
 
 }  // namespace obt

@@ -1,7 +1,11 @@
 #include "archive/backup/store_copier.h"
 
+#include <deque>
+#include <future>
+
 #include "archive/recovery/archive_identity.h"
 #include "base/core/parallel_jobs.h"
+#include "format/content/payload/part_index.h"
 #include "format/manifest/hash_chain.h"
 
 namespace obt {
@@ -9,6 +13,7 @@ namespace {
 
 // Parts grow, so that an object of unknown size reaches 4 TB within kMaximumPartCount.
 constexpr std::size_t kPartsPerSizeStep = 100;
+constexpr std::size_t kMaximumPendingPartCount = 4;
 
 Sha256Digest compute_object_sha256(ObjectStore& store, const ObjectDescriptor& descriptor) {
   return compute_streamed_sha256([&](const ByteSink& sink) { store.read_object(descriptor, sink); });
@@ -16,10 +21,10 @@ Sha256Digest compute_object_sha256(ObjectStore& store, const ObjectDescriptor& d
 
 }  // namespace
 
-void visit_in_parallel(const KeyList& keys, int thread_count,
-                       const std::function<void(const std::string&)>& visitor) {
+void StoreCopier::visit_in_parallel(const KeyList& keys, int thread_count,
+                                    const std::function<void(const std::string&)>& visitor) const {
   run_parallel_jobs(
-      keys.size(), [&](std::size_t index) { visitor(keys[index]); }, thread_count);
+      keys.size(), [&](std::size_t index) { visitor(keys[index]); }, limit_thread_count(thread_count));
 }
 
 std::optional<Error> StoreCopier::try_job(const BlockingJob& job) const {
@@ -62,11 +67,16 @@ void StoreCopier::copy_object(const ObjectDescriptor& descriptor) {
   if (const std::optional<StagedCopy> copy = stage_object(descriptor)) expose_object(*copy);
 }
 
-std::optional<StagedCopy> StoreCopier::stage_object(ObjectDescriptor descriptor) {
+std::optional<StagedCopy> StoreCopier::stage_object(ObjectDescriptor descriptor,
+                                                    std::optional<std::uint64_t> size_bytes) {
   const bool is_hash_known = descriptor.sha256 != Sha256Digest{};
   if (!is_hash_known) descriptor.sha256 = compute_object_sha256(source_, descriptor);
-  if (!destination_.find_absent_objects({descriptor.key}).empty()) return write_object(descriptor);
-  if (is_destination_intact(descriptor)) return std::nullopt;
+  if (!destination_.find_absent_objects({descriptor.key}).empty())
+    return write_object(descriptor, size_bytes);
+  if (is_destination_intact(descriptor)) {
+    if (options_.is_mirror) sync_exposure(descriptor.key);
+    return std::nullopt;
+  }
   if (!is_hash_known) {
     throw Error(ErrorCode::kAlreadyExists,
                 "{} and {} differ, and no record has their SHA-256: delete the damaged one",
@@ -74,7 +84,7 @@ std::optional<StagedCopy> StoreCopier::stage_object(ObjectDescriptor descriptor)
   }
   check_source_hash(descriptor, compute_object_sha256(source_, descriptor));
   destination_.remove_object(descriptor.key);
-  return write_object(descriptor);
+  return write_object(descriptor, size_bytes);
 }
 
 void StoreCopier::expose_object(const StagedCopy& copy) {
@@ -107,44 +117,63 @@ void StoreCopier::check_source_hash(const ObjectDescriptor& descriptor, const Sh
               source_.format_location(descriptor.key), format_hex(sha256), format_hex(descriptor.sha256));
 }
 
-StagedCopy StoreCopier::write_object(const ObjectDescriptor& descriptor) const {
+StagedCopy StoreCopier::write_object(const ObjectDescriptor& descriptor,
+                                     std::optional<std::uint64_t> size_bytes) const {
   if (!source_.find_absent_objects({descriptor.key}).empty())
     throw Error(ErrorCode::kNotFound, "{} does not exist", source_.format_location(descriptor.key));
   const std::string staging_name = destination_.create_staging_name();
   try {
     const std::unique_ptr<ObjectWriter> writer = destination_.begin_object(staging_name, descriptor);
-    const std::uint64_t size_bytes = write_parts(descriptor, *writer);
+    const std::uint64_t written_bytes = write_parts(descriptor, size_bytes, *writer);
     destination_.run_jobs(writer->begin_unpacking());
-    return {writer->finish_object(), size_bytes};
+    return {writer->finish_object(), written_bytes};
   } catch (const Error& error) {
     destination_.discard_staging(staging_name);
     // S3 accepts tar archives that cannot be unpacked. A directory store reads such a file as the directory.
     if (!descriptor.is_directory || error.get_code() != ErrorCode::kInvalidArgument) throw;
-    return write_object({descriptor.key, descriptor.sha256});
+    return write_object({descriptor.key, descriptor.sha256}, size_bytes);
   }
 }
 
-std::uint64_t StoreCopier::write_parts(const ObjectDescriptor& descriptor, ObjectWriter& writer) const {
+std::uint64_t StoreCopier::write_parts(const ObjectDescriptor& descriptor,
+                                       std::optional<std::uint64_t> size_bytes, ObjectWriter& writer) const {
+  if (size_bytes) writer.set_final_size(*size_bytes);
   Sha256Hasher hasher;
   Bytes part;
   std::size_t part_index = 0;
   std::uint64_t offset = 0;
-  const auto flush_part = [&] {
-    writer.write_part(part_index++, offset, part);
-    offset += part.size();
-    part.clear();
+  std::deque<std::future<Bytes>> pending_parts;  // Their destructors wait. Each returns its buffer.
+  const auto finish_oldest_part = [&] {
+    part = pending_parts.front().get();
+    pending_parts.pop_front();
+  };
+  const auto flush_part = [&](bool may_use_thread) {
+    const std::uint64_t part_offset = std::exchange(offset, offset + part.size());
+    pending_parts.push_back(
+        std::async(may_use_thread ? std::launch::async | std::launch::deferred : std::launch::deferred,
+                   [&writer, index = part_index++, part_offset, bytes = std::exchange(part, {})]() mutable {
+                     writer.write_part(index, part_offset, bytes);
+                     bytes.clear();
+                     return std::move(bytes);
+                   }));
+    if (!may_use_thread || pending_parts.size() == kMaximumPendingPartCount) finish_oldest_part();
   };
   source_.read_object(descriptor, [&](ByteView bytes) {
+    if (options_.is_cancelled && *options_.is_cancelled)
+      throw Error(ErrorCode::kUnavailable, "the copy was cancelled");
     hasher.append_bytes(bytes);
     while (!bytes.empty()) {
-      const std::size_t part_bytes = kMinimumPartBytes * (1 + part_index / kPartsPerSizeStep);
+      const std::size_t part_bytes = size_bytes ? compute_part_bytes(*size_bytes)
+                                                : kMinimumPartBytes * (1 + part_index / kPartsPerSizeStep);
       const ByteView head = bytes.first(std::min(bytes.size(), part_bytes - part.size()));
       part.insert(part.end(), head.begin(), head.end());
       bytes = bytes.subspan(head.size());
-      if (part.size() == part_bytes) flush_part();
+      if (part.size() == part_bytes)
+        flush_part(options_.uses_threads && !writer.needs_ordered_parts() && size_bytes.has_value());
     }
   });
-  if (!part.empty() || part_index == 0) flush_part();
+  if (!part.empty() || part_index == 0) flush_part(/*may_use_thread=*/false);
+  while (!pending_parts.empty()) finish_oldest_part();
   check_source_hash(descriptor, hasher.get_digest());
   return offset;
 }

@@ -25,14 +25,28 @@ struct StagedCopy {
   std::uint64_t size_bytes = 0;
 };
 
-void visit_in_parallel(const KeyList& keys, int thread_count,
-                       const std::function<void(const std::string&)>& visitor);
+struct StoreCopyOptions {
+  // Several gateways write to a mirror, and it may be promoted meanwhile. So its log records are never
+  // replaced. It gets no bases and no spilled chunks, of which other nodes have the originals.
+  bool is_mirror = false;
+  bool uses_threads = true;
+  const std::atomic<bool>* is_cancelled = nullptr;
+};
 
 // Methods block, are thread-safe and throw Error.
 class StoreCopier {
  public:
-  StoreCopier(ObjectStore& source, ObjectStore& destination, bool trusts_destination)
-      : source_(source), destination_(destination), trusts_destination_(trusts_destination) {}
+  StoreCopier(ObjectStore& source, ObjectStore& destination, bool trusts_destination,
+              const StoreCopyOptions& options = {})
+      : source_(source),
+        destination_(destination),
+        trusts_destination_(trusts_destination),
+        options_(options) {}
+
+  const StoreCopyOptions& get_options() const { return options_; }
+  int limit_thread_count(int count) const { return options_.uses_threads ? count : 1; }
+  void visit_in_parallel(const KeyList& keys, int thread_count,
+                         const std::function<void(const std::string&)>& visitor) const;
 
   ObjectStore& get_source() const { return source_; }
   ObjectStore& get_destination() const { return destination_; }
@@ -51,8 +65,11 @@ class StoreCopier {
   // compared. Throws kNotFound if the source lacks the object, and kMalformedData if it is corrupt there.
   void copy_object(const ObjectDescriptor& descriptor);
   // Its two steps. The first returns nullopt if the destination has the object.
-  std::optional<StagedCopy> stage_object(ObjectDescriptor descriptor);
+  std::optional<StagedCopy> stage_object(ObjectDescriptor descriptor,
+                                         std::optional<std::uint64_t> size_bytes = std::nullopt);
   void expose_object(const StagedCopy& copy);
+  // Makes an existing object of the destination durable, in case its writer was interrupted.
+  void sync_exposure(const Path& key) const { destination_.sync_records(key.parent_path().parent_path()); }
   // Returns nullopt if the record is absent, unreadable or fails its checksum.
   std::optional<Bytes> read_intact_record(ObjectStore& store, const std::string& key) const;
   void write_record(const std::string& key, ByteView bytes) const;  // Creates or replaces the destination's.
@@ -72,12 +89,14 @@ class StoreCopier {
  private:
   bool is_destination_intact(const ObjectDescriptor& descriptor) const;
   void check_source_hash(const ObjectDescriptor& descriptor, const Sha256Digest& sha256) const;
-  StagedCopy write_object(const ObjectDescriptor& descriptor) const;
-  std::uint64_t write_parts(const ObjectDescriptor& descriptor, ObjectWriter& writer) const;
+  StagedCopy write_object(const ObjectDescriptor& descriptor, std::optional<std::uint64_t> size_bytes) const;
+  std::uint64_t write_parts(const ObjectDescriptor& descriptor, std::optional<std::uint64_t> size_bytes,
+                            ObjectWriter& writer) const;
 
   ObjectStore& source_;
   ObjectStore& destination_;
   const bool trusts_destination_;
+  const StoreCopyOptions options_;
   std::mutex mutex_;
   ArchiveCopyResult result_;
   std::atomic<bool> is_destination_full_ = false;

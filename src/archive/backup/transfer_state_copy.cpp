@@ -36,7 +36,7 @@ void copy_bases(StoreCopier& copier, const ArchiveFileCopy& files) {
   const auto keys = std::views::keys(bases);
   const KeyList new_keys =
       copier.omit_copied_keys({keys.begin(), keys.end()}, kStoredBasesKey, kBaseKeyDepth);
-  visit_in_parallel(new_keys, kObjectThreadCount, [&](const std::string& key) {
+  copier.visit_in_parallel(new_keys, kObjectThreadCount, [&](const std::string& key) {
     const Sha256Digest& sha256 = bases.at(key).base.sha256;
     const std::optional<Error> error = copier.try_job([&] { copier.copy_object({key, sha256}); });
     if (error && !files.get_settled_files().contains(sha256) &&
@@ -70,6 +70,26 @@ std::optional<TransferId> find_decided_id(const LogContents& logs, const std::st
   return chunk->descriptor.id;
 }
 
+KeyList list_uncopied_children(const StoreCopier& copier, const char* parent_key) {
+  return copier.omit_copied_keys(copier.get_source().list_descendants(parent_key, 1), parent_key);
+}
+
+void copy_listed_records(StoreCopier& copier, const KeyList& keys) {
+  copier.visit_in_parallel(keys, kRecordThreadCount, [&](const std::string& key) {
+    copier.run_job(key, [&] { copier.copy_record(key); });
+  });
+}
+
+void copy_expendable_children(StoreCopier& copier, const char* parent_key,
+                              const std::optional<Bytes>& substitute) {
+  copier.visit_in_parallel(list_uncopied_children(copier, parent_key), kRecordThreadCount,
+                           [&](const std::string& key) {
+                             copier.run_job(key, [&] { copier.copy_expendable_record(key, substitute); });
+                           });
+}
+
+}  // namespace
+
 void remove_superseded_plans(StoreCopier& copier) {
   ObjectStore& destination = copier.get_destination();
   std::map<std::uint64_t, std::string> keys;  // By version.
@@ -83,13 +103,21 @@ void remove_superseded_plans(StoreCopier& copier) {
   for (const std::string& key : std::views::values(keys)) destination.remove_record(key);
 }
 
-}  // namespace
+void copy_restore_claims(StoreCopier& copier) {
+  copy_expendable_children(copier, "restores", std::nullopt);  // Gateways discard a damaged claim.
+}
+
+void copy_fleet_state(StoreCopier& copier) {
+  for (const char* parent_key : {kPlansKey, kShardListsKey})
+    copy_listed_records(copier, list_uncopied_children(copier, parent_key));
+  copy_restore_claims(copier);
+  copy_expendable_children(copier, "decommissioned", wrap_record({}));  // Gateways read only the keys.
+}
 
 void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files,
                          CopyCursor& next_cursor) {
-  const auto list_new_keys = [&](const char* parent_key) {
-    return copier.omit_copied_keys(copier.get_source().list_descendants(parent_key, 1), parent_key);
-  };
+  copy_fleet_state(copier);
+  if (copier.get_options().is_mirror) return;
   copy_bases(copier, files);
   KeyList keys = copier.get_source().list_descendants(kSpillKey, 2);
   std::set<TransferId> spilled_ids;
@@ -99,18 +127,7 @@ void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const Arc
     return id.has_value();
   });
   next_cursor.spilled_ids.assign(spilled_ids.begin(), spilled_ids.end());
-  keys = copier.omit_copied_keys(std::move(keys), kSpillKey, 2);
-  for (const char* parent_key : {kPlansKey, kShardListsKey})
-    std::ranges::move(list_new_keys(parent_key), std::back_inserter(keys));
-  visit_in_parallel(keys, kRecordThreadCount,
-                    [&](const std::string& key) { copier.run_job(key, [&] { copier.copy_record(key); }); });
-  const auto copy_children = [&](const char* parent_key, const std::optional<Bytes>& substitute) {
-    visit_in_parallel(list_new_keys(parent_key), kRecordThreadCount, [&](const std::string& key) {
-      copier.run_job(key, [&] { copier.copy_expendable_record(key, substitute); });
-    });
-  };
-  copy_children("restores", std::nullopt);           // Gateways discard a damaged claim.
-  copy_children("decommissioned", wrap_record({}));  // They read only the keys.
+  copy_listed_records(copier, copier.omit_copied_keys(std::move(keys), kSpillKey, 2));
 }
 
 bool remove_collected_bases(StoreCopier& copier, const std::set<Sha256Digest>& digests) {
@@ -146,10 +163,10 @@ void remove_obsolete_state(StoreCopier& copier, const LogContents& logs, const A
                            CopyCursor& next_cursor) {
   remove_obsolete_bases(copier, files, next_cursor);
   remove_superseded_plans(copier);
-  visit_in_parallel(copier.get_destination().list_descendants(kSpillKey, 2), kRecordThreadCount,
-                    [&](const std::string& key) {
-                      if (find_decided_id(logs, key)) copier.get_destination().remove_record(key);
-                    });
+  copier.visit_in_parallel(copier.get_destination().list_descendants(kSpillKey, 2), kRecordThreadCount,
+                           [&](const std::string& key) {
+                             if (find_decided_id(logs, key)) copier.get_destination().remove_record(key);
+                           });
 }
 
 }  // namespace obt

@@ -10,6 +10,9 @@ namespace obt {
 inline constexpr std::array kTransferStateKeys{"bases", "spill", "restores", "plans", "decommissioned"};
 
 // All block and throw Error.
+void copy_restore_claims(StoreCopier& copier);
+void copy_fleet_state(StoreCopier& copier);  // The plan, shard lists, restore claims and decommissions.
+void remove_superseded_plans(StoreCopier& copier);
 void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files,
                          CopyCursor& next_cursor);
 // Removes from the destination the bases with these digests that the source lacks. Returns whether any

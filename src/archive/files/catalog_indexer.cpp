@@ -333,6 +333,11 @@ void CatalogIndexer::check_returned_files(std::span<TransferStatus> files, Monot
 // displaced_ids.
 void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& files,
                                           const std::set<TransferId>& displaced_ids, bool is_last_page) {
+  const LogRegistry* registry = store_->find_log_registry();
+  const char* promotion_advice = registry != nullptr && registry->get_epoch()->is_promotion
+                                     ? "A file that the promoted mirror lacked returns by itself after its "
+                                       "node's next contact. Otherwise: "
+                                     : "";
   for (const TransferStatus& file : files) {
     if (!file.is_deleted) {
       if (catalog_.find_status(file.id).value_or(file).path == file.path)
@@ -344,8 +349,9 @@ void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& fil
     problems_.report_problem(
         kFileMissing,
         {.subject = file.path,
+         .node = file.orbital_node,
          .message = fmt::format("{} was published, but the store has lost it", file.path),
-         .remedy = fmt::format("{} run: obt abandon {} --node {}",
+         .remedy = fmt::format("{}{} run: obt abandon {} --node {}", promotion_advice,
                                displaced_ids.contains(file.id)
                                    ? "Do not overwrite that path, which has the file of another push, but"
                                    : "Copy the file to that path, or",

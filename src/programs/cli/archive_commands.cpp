@@ -1,9 +1,12 @@
-// obt rm, prune, archive format and archive accept.
+// obt rm, prune, and the commands that administer the archive.
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "archive/mirror/mirror_administration.h"
+#include "archive/publication/archive.h"
 #include "archive/recovery/archive_identity.h"
 #include "base/config/text_file.h"
+#include "base/core/deferred_error.h"
 #include "base/core/file_operations.h"
 #include "base/platform/file_descriptor.h"
 #include "base/platform/posix_file_system.h"
@@ -128,16 +131,86 @@ void register_prune(Command command) {
   command.set_footer("Example: obt prune sat-01/checkpoints --keep 10 --older-than 30d --node archive-1");
 }
 
+// Gives `path` the user and group of `owner` if root owns it, and returns whether it did. A file system may
+// refuse that.
+bool transfer_root_ownership(const Path& path, const struct stat& owner) {
+  struct stat status {};
+  return geteuid() == 0 && lstat(path.c_str(), &status) == 0 && status.st_uid == 0 &&
+         lchown(path.c_str(), owner.st_uid, owner.st_gid) == 0;
+}
+
+// The gateways must write to the directories that root's format creates in their store.
+void transfer_formatted_paths(const Path& store) {
+  struct stat owner {};
+  if (store.native().starts_with("s3://") || geteuid() != 0 || stat(store.c_str(), &owner) != 0 ||
+      owner.st_uid == 0)
+    return;
+  for (const char* name :
+       {"probes", "staging", "identity", "mirror", "plans", "decommissioned", "logs", "shards"}) {
+    const Path path = store / name;
+    const bool was_new = transfer_root_ownership(path, owner);
+    if (!std::filesystem::is_directory(std::filesystem::symlink_status(path))) continue;
+    if (!was_new &&
+        (path.filename() == "logs" || path.filename() == "staging" || path.filename() == "shards"))
+      continue;  // These may be large.
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(path))
+      transfer_root_ownership(entry.path(), owner);
+  }
+}
+
 void register_format(Command command) {
   command.set_footer(
       "Run it once, where the store is reachable; no node needs to run. It deletes nothing, and keeps an "
       "existing\n"
-      "identity. Then give the cluster file to every archive node.");
+      "identity. It also attaches the store of [archive.mirror]. Then give the cluster file to every archive "
+      "node.");
   command.set_action([](const GlobalOptions& options) {
     const std::string id = format_store(options);
-    const std::string store = options.load_cluster().archive.store;
-    print_result(options.use_json, {{"store", store}, {"id", id}},
-                 fmt::format("{} holds archive {}, which the cluster file names.\n", store, id));
+    const ArchiveConfig archive = options.load_cluster().archive;
+    Json result{{"store", archive.store}, {"id", id}};
+    std::string text = fmt::format("{} holds archive {}, which the cluster file names.\n", archive.store, id);
+    if (archive.mirror) {
+      result["mirror"] = archive.mirror->store;
+      text += fmt::format("{} is its mirror.\n", archive.mirror->store);
+    }
+    print_result(options.use_json, result, text);
+    return ExitStatus::kSuccess;
+  });
+}
+
+void register_detach(Command command) {
+  command.set_footer(
+      "Run it where the primary store is reachable. Within seconds, archive nodes confirm and release with "
+      "one\n"
+      "copy. `obt archive format` attaches the same or another mirror.");
+  command.set_action([](const GlobalOptions& options) {
+    const ArchiveConfig archive = options.load_cluster().archive;
+    PosixFileSystem file_system;
+    SystemRandom random;
+    const std::string cause = detach_mirror(archive, file_system, random);
+    print_result(options.use_json, {{"store", archive.store}, {"is_recorded_in_mirror", cause.empty()}},
+                 fmt::format("{} has no mirror.\n", archive.store));
+    if (!cause.empty())
+      fmt::print(stderr, "obt: do not promote the former mirror, which has no record of this: {}\n", cause);
+    return ExitStatus::kSuccess;
+  });
+}
+
+void register_promote(Command command) {
+  command.set_footer(
+      "First make the mirror the `store` of [archive] in the cluster file, and remove [archive.mirror]. No "
+      "node\n"
+      "needs to run. Then restart the archive nodes with that file. The former primary confirms nothing "
+      "more.");
+  command.set_action([](const GlobalOptions& options) {
+    const ClusterConfig cluster = options.load_cluster();
+    PosixFileSystem file_system;
+    SystemRandom random;
+    promote_mirror(cluster, file_system, random);
+    transfer_formatted_paths(cluster.archive.store);
+    print_result(options.use_json, {{"store", cluster.archive.store}},
+                 fmt::format("{} is the fleet's archive. Restart the archive nodes with this cluster file.\n",
+                             cluster.archive.store));
     return ExitStatus::kSuccess;
   });
 }
@@ -160,34 +233,25 @@ void register_accept(Command command) {
   });
 }
 
-// Gives `path` the user and group of `owner` if root owns it, and returns whether it did. A file system may
-// refuse that.
-bool transfer_root_ownership(const Path& path, const struct stat& owner) {
-  struct stat status {};
-  return geteuid() == 0 && lstat(path.c_str(), &status) == 0 && status.st_uid == 0 &&
-         lchown(path.c_str(), owner.st_uid, owner.st_gid) == 0;
-}
-
-// The gateways must write to the directories that root's format creates in their store.
-void transfer_formatted_paths(const Path& store) {
-  struct stat owner {};
-  if (geteuid() != 0 || stat(store.c_str(), &owner) != 0 || owner.st_uid == 0) return;
-  transfer_root_ownership(store / "probes", owner);
-  transfer_root_ownership(store / "staging", owner);
-  transfer_root_ownership(store / "identity", owner);
-  if (std::filesystem::is_symlink(store / "identity")) return;
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(store / "identity"))
-    transfer_root_ownership(entry.path(), owner);
-}
-
 }  // namespace
 
 std::string format_store(const GlobalOptions& options) {
   const ArchiveConfig archive = options.load_cluster().archive;
   PosixFileSystem file_system;
   SystemRandom random;
+  const bool is_new_archive =
+      archive.mirror && read_archive_ids(*open_object_store(archive, "format", file_system, random)).empty();
   const std::uint64_t id = format_archive(archive, file_system, random);
-  if (!archive.store.starts_with("s3://")) transfer_formatted_paths(archive.store);
+  DeferredError error;
+  if (archive.mirror) {
+    ArchiveConfig formatted_archive = archive;
+    formatted_archive.id = id;
+    error.run_step(
+        [&] { attach_mirror(formatted_archive, is_new_archive && !archive.id, file_system, random); });
+    transfer_formatted_paths(archive.mirror->store);
+  }
+  transfer_formatted_paths(archive.store);
+  error.throw_if_set();
   if (!archive.id) {
     const Path path = std::filesystem::canonical(options.cluster_path);
     const std::filesystem::perms permissions = std::filesystem::status(path).permissions();
@@ -206,6 +270,8 @@ void register_archive_commands(Command root) {
   Command archive = root.add_subcommand("archive", "Administer the archive's store");
   register_format(
       archive.add_subcommand("format", "Give the store an identity, and write it to the cluster file"));
+  register_promote(archive.add_subcommand("promote", "Make the mirror the primary store"));
+  register_detach(archive.add_subcommand("detach", "Continue without the mirror"));
   register_archive_copy_command(archive);
   register_accept(archive.add_subcommand("accept", "Continue an archive that has lost records"));
 }

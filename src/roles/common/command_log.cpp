@@ -8,7 +8,6 @@
 namespace obt {
 namespace {
 
-constexpr const char* kLogKey = "logs/commands";
 constexpr Duration kPollInterval = 2s;  // A partitioned gateway gets no notice of a new record.
 constexpr std::size_t kMaximumCommandsPerRecord = 256;
 constexpr std::string_view kStateRecord = "command_log";
@@ -31,7 +30,7 @@ CommandLog::CommandLog(EventLoop& loop, RandomSource& random, ProblemRegistry& p
       problems_(problems),
       local_store_(local_store),
       listener_(listener),
-      follower_(loop, store, kLogKey, *this) {
+      follower_(loop, store, kCommandLogKey, *this) {
   const auto stored = read_node_record<StoredCommands>(local_store_, kStateRecord);
   follower_.set_position(stored.position);
   for (const LoggedCommand& command : stored.commands) apply_command(command);
@@ -124,7 +123,7 @@ std::optional<CommandRecord> CommandLog::propose_record() {
 void CommandLog::apply_records(const LogSegment<CommandRecord>& segment) {
   progress_time_ = loop_.get_time();
   last_error_.reset();
-  problems_.clear_problem(kStoreRequestFailed, kLogKey);
+  problems_.clear_problem(kStoreRequestFailed, kCommandLogKey);
   // apply_command() dequeues the commands that the restored store still has. The others are appended again.
   if (segment.is_restarted) {
     for (const auto& [key, command] : transfer_commands_) queue_.push_front({command});
@@ -173,7 +172,7 @@ void CommandLog::handle_store_error(const Error& error, const std::optional<Comm
   last_error_ = error;
   if (loop_.get_time() - progress_time_ < kStoreTimeout) return;
   problems_.report_problem(kStoreRequestFailed,
-                           {.subject = kLogKey,
+                           {.subject = kCommandLogKey,
                             .message = fmt::format("cannot read or record commands: {}", error.what()),
                             .remedy = RetryOptions().remedy});
 }

@@ -12,6 +12,7 @@
 
 namespace obt {
 
+inline constexpr const char* kCommandLogKey = "logs/commands";
 inline constexpr Duration kStoreTimeout =
     5s;  // How long a user's request waits for a store that makes no progress.
 

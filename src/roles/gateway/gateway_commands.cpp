@@ -60,6 +60,15 @@ void GatewayRole::log_command(LoggedCommand command, const FoundTransfer& transf
     command.last_ticket_number = transfer.last_ticket_number;
   }
   if (command.type == CommandType::kSetPriority) command.priority_version = transfer.priority_version;
+  if (command.type != CommandType::kSetPriority) {
+    try {
+      store_mirror_.get_required_mirror();
+    } catch (const Error& outage) {
+      return error_callback(outage);
+    }
+    callback = store_mirror_.confirm_before_reply([] { return kCommandLogKey; }, std::move(callback),
+                                                  error_callback);
+  }
   executor_.submit_command(command, transfer.status, std::move(callback), std::move(error_callback));
 }
 

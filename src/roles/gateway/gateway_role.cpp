@@ -24,9 +24,11 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
               services.disk_monitor, std::bind_front(&ChainService::handle_wait_change, &chains_)),
       vanished_files_(agent_.context.loop, agent_.context.problems, {catalog_, archive.get_object_store()},
                       agent_.context.cluster.get_node(agent_.context.self).name),
+      store_mirror_(services, archive.get_object_store(), sources_.get_summaries(),
+                    std::bind_front(&PullSource::get_log_key, &pulls_)),
       publication_(services.get_publisher_environment(), archive, agent_.context, agent_.peers, agent_.router,
                    agent_.ledger, catalog_, statuses_, failures_, survey_, decommissions_, archive_monitor_,
-                   *this),
+                   store_mirror_, *this),
       space_(agent_.context, services.get_publisher_environment().file_system, *archive.get_object_store(),
              agent_.ledger, publication_.get_publisher(),
              {[this] { agent_.signals.broadcast_status(); },
@@ -87,6 +89,14 @@ void GatewayRole::submit_data_set(NodeId orbital_node, const std::shared_ptr<Dat
       factory_.create_data_set_manifest(orbital_node, submission, request->data_set.indices.count_bytes());
   forwarder_.submit_request(
       {std::move(manifest), submission, std::move(callback), std::move(error_callback), request});
+}
+
+void GatewayRole::execute_ground_request(GroundRequest request) {
+  store_mirror_.get_required_mirror();  // Its exception also stops the later requests of the batch.
+  request.callback = store_mirror_.confirm_before_reply(
+      [this, node = request.manifest.orbital_node] { return pulls_.get_log_key(node); },
+      std::move(request.callback), request.error_callback);
+  pulls_.submit_ground_request(std::move(request));
 }
 
 // The owner lists the refusal, and logs it once its store works.

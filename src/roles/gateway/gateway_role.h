@@ -15,6 +15,7 @@
 #include "roles/gateway/fleet/pull_event_importer.h"
 #include "roles/gateway/fleet/request_forwarder.h"
 #include "roles/gateway/log_monitor.h"
+#include "roles/gateway/mirror/mirror_driver.h"
 #include "roles/gateway/pull/provisional_pulls.h"
 #include "roles/gateway/pull/pull_source.h"
 #include "roles/gateway/pull/shard_collector.h"
@@ -54,6 +55,7 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
   }
   void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
                     ErrorCallback error_callback) override;
+  MirrorDriver& get_store_mirror() { return store_mirror_; }
   PublicationDriver& get_publication() { return publication_; }
   std::vector<NodeSummary> list_summaries() const override;
   StationOutages list_station_outages() const override { return eta_corrector_.list_station_outages(); }
@@ -97,6 +99,7 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
     return pulls_.may_serve_pulls(entry.orbital_node) && !shards_.is_provisional(entry.id);
   }
   void offer_to_owner(const CustodyEntry& entry);
+  void execute_ground_request(GroundRequest request);
 
   void record_ground_refusal(TransferStatus refusal, StatusCallback callback);
   // In gateway_commands.cpp.
@@ -189,6 +192,7 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
                             std::bind_front(&GatewayRole::handle_failure_change, this)};
   GroundSurvey survey_;
   VanishedFileMonitor vanished_files_;
+  MirrorDriver store_mirror_;
   PublicationDriver publication_;
   SpaceReserver space_;
   SpillGate spill_gate_{agent_.context, agent_.ledger, publication_.get_publisher(),
@@ -234,7 +238,7 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
                               agent_.peers,
                               rpc_,
                               factory_,
-                              {std::bind_front(&PullSource::submit_ground_request, &pulls_),
+                              {std::bind_front(&GatewayRole::execute_ground_request, this),
                                std::bind_front(&GatewayRole::record_ground_refusal, this)}};
   Timer command_review_timer_{agent_.context.loop, [this] { erase_obsolete_commands(); }};
   EtaCorrector eta_corrector_{agent_.context, agent_.peers, [this] {

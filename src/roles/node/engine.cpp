@@ -202,6 +202,10 @@ class NodeEngine final : public Engine, private ArchiveListener {
     report_stranded_transfers(agent_.context, agent_.ledger);
   }
 
+  MirrorDriver* find_store_mirror() override {
+    auto* gateway = dynamic_cast<GatewayRole*>(role_.get());
+    return gateway == nullptr ? nullptr : &gateway->get_store_mirror();
+  }
   void record_revocation() override { disk_monitor_.record_revocation(); }
   ProblemRegistry& get_problems() override { return problems_; }
   Catalog& get_catalog() override { return catalog_; }
@@ -259,8 +263,13 @@ class NodeEngine final : public Engine, private ArchiveListener {
       disk_probe_.emplace(agent_.context, agent_.peers, agent_.ledger, agent_.signals);
     }
     if (agent_.context.is_gateway(environment.self)) {
+      const auto prepare_store = [this,
+                                  primary = environment.archive->get_object_store()](ObjectStore& store) {
+        require_primary_role(*primary, mirror_states_);
+        migrate_archive(store);
+      };
       archive_monitor_ = std::make_unique<ArchiveMonitor>(
-          agent_.context, *environment.archive->get_object_store(), migrate_archive);
+          agent_.context, *environment.archive->get_object_store(), prepare_store);
       receipt_issuer_.emplace(agent_.context, agent_.peers, agent_.router, *archive_monitor_);
       archive_monitor_->set_listener(*this);
       restore_spill();
@@ -280,7 +289,8 @@ class NodeEngine final : public Engine, private ArchiveListener {
                                 disk_monitor_,
                                 archive_monitor_.get(),
                                 environment.use_ingest_threads ? count_encoder_threads() : 0,
-                                environment.filter_served_fragment};
+                                environment.filter_served_fragment,
+                                &mirror_states_};
     if (agent_.context.is_orbital(environment.self)) return std::make_unique<OrbitalRole>(services);
     if (agent_.context.is_station(environment.self)) return std::make_unique<StationRole>(services);
     return std::make_unique<GatewayRole>(services, *environment.archive);
@@ -434,6 +444,7 @@ class NodeEngine final : public Engine, private ArchiveListener {
   std::optional<PassProblems> pass_problems_;
   std::optional<ReachabilityMonitor> reachability_;
   ReceiptKeeper receipts_{agent_.context, agent_.peers, agent_.router};
+  MirrorStateLog mirror_states_;
   std::unique_ptr<ArchiveMonitor> archive_monitor_;
   std::optional<ReceiptIssuer> receipt_issuer_;
   std::optional<DiskProbe> disk_probe_;

@@ -17,6 +17,7 @@
 namespace obt {
 
 class FleetReader;
+class MirrorDriver;
 class PullUsageSurvey;
 struct DataSetRequest;
 struct ShardListing;
@@ -136,7 +137,8 @@ class Engine {
   // Call it after nodes were added to the ClusterConfig that the environment refers to.
   virtual void handle_cluster_change() = 0;
 
-  virtual void record_revocation() = 0;  // Of an API token.
+  virtual MirrorDriver* find_store_mirror() = 0;  // Null unless this is an archive node.
+  virtual void record_revocation() = 0;           // Of an API token.
   virtual ProblemRegistry& get_problems() = 0;
   virtual Catalog& get_catalog() = 0;
   virtual const PassHistory& get_pass_history() const = 0;

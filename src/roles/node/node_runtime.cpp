@@ -12,6 +12,7 @@
 #include "custody/store/directory_owner.h"
 #include "custody/store/journal/journal_files.h"
 #include "format/plan/plan_file.h"
+#include "roles/gateway/mirror/mirror_driver.h"
 #include "roles/node/data_permissions.h"
 #include "roles/node/known_nodes.h"
 #include "roles/node/known_payload_keys.h"
@@ -153,18 +154,20 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
 // A gateway that was started before `obt archive format` continues once its cluster file has the id.
 void NodeRuntime::poll_archive_id() {
   if (cluster_.archive.id) return;
-  const auto id = std::make_shared<std::optional<std::uint64_t>>();
+  const auto archive = std::make_shared<ArchiveConfig>();
   loop_.submit_work(
-      WorkLane::kRequest, [this, id] { *id = load_cluster_config(options_.cluster_path).archive.id; },
-      [this, id](const std::optional<Error>&) {  // A file that is being edited may be invalid.
+      WorkLane::kRequest, [this, archive] { *archive = load_cluster_config(options_.cluster_path).archive; },
+      [this, archive](const std::optional<Error>&) {  // A file that is being edited may be invalid.
         const std::lock_guard lock(configuration_mutex_);
-        cluster_.archive.id = *id;
+        cluster_.archive.id = archive->id;
+        if (archive->id) cluster_.archive.mirror = archive->mirror;
         loop_.schedule_callback(loop_.get_time() + kArchiveIdPollInterval, [this] { poll_archive_id(); });
       });
 }
 
 NodeRuntime::~NodeRuntime() {
   link_threads_.stop_threads();
+  if (MirrorDriver* mirror = engine_->find_store_mirror()) mirror->cancel_copies();
   loop_.discard_pending_work();
 }
 

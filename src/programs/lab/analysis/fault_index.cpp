@@ -15,9 +15,10 @@ bool covers_record(const ObservedFault& fault, Period write_period) {
 }
 
 std::string format_fault(const Scenario& scenario, const ObservedFault& fault) {
-  constexpr std::array kNames{"crash",       "disk_loss",   "pause",       "partition",   "corruption",
-                              "disk_error",  "store_error", "record_loss", "file_loss",   "decommission",
-                              "clock_error", "drain",       "key_change",  "packet_loss", "wrong_data"};
+  constexpr std::array kNames{"crash",      "disk_loss",    "pause",       "partition",
+                              "corruption", "disk_error",   "store_error", "record_loss",
+                              "file_loss",  "decommission", "clock_error", "drain",
+                              "key_change", "packet_loss",  "wrong_data",  "promotion"};
   return fmt::format("{} of {} at {:.3f} s", kNames.at(static_cast<std::size_t>(fault.type)),
                      fault.node == kObjectStore ? "the store" : scenario.get_node(fault.node).name,
                      to_seconds(fault.start));

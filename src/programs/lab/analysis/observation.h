@@ -62,6 +62,7 @@ enum class FaultType {
   kKeyChange,
   kPacketLoss,  // On the node's ground links.
   kWrongData,   // The node serves wrong data to its neighbors.
+  kPromotion,   // Of the mirror. It excuses no loss.
 };
 
 struct ObservedFault {

@@ -44,7 +44,7 @@ const std::map<std::string_view, ProblemRule> kProblemRules{
     {"store_foreign", {}},
     {"store_unavailable", {.causes = {kStoreError, kDiskError, kPause}}},
     {"stream_awaits_manifests", {.causes = {kDiskLoss}, .is_persistent = true}},
-    {"streams_await_report", {.causes = {kDiskLoss, kRecordLoss}}},
+    {"streams_await_report", {.causes = {kDiskLoss, kRecordLoss, kPromotion}}},
     {"transfers_stranded", {}},
     {"transmitter_inhibited", {}},
 };
@@ -110,6 +110,11 @@ class ReasonChecker {
     if (problem.kind == "storage_nearly_full") return may_lack_storage(problem.node, problem.start);
     if (problem.kind == "no_second_copy" && may_lack_station_storage(problem.start)) return true;
     if (problem.kind == "streams_await_report" && awaits_silent_gateway(problem)) return true;
+    // Until the files that the mirror lacked are published again.
+    if (problem.kind == "file_missing" &&
+        run_.faults.find_fault(kObjectStore, {kPromotion}, {{}, problem.start}) &&
+        has_current_fault(kAnyNode, kServiceFaults, period, problem.orbital_node))
+      return true;
     if (problem.kind == "crosslink_down" && has_dead_crosslink(problem.node, problem.end)) return true;
     const auto rule = kProblemRules.find(problem.kind);
     if (rule == kProblemRules.end())

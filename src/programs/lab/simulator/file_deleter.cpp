@@ -6,6 +6,7 @@
 #include "archive/object_store/directory/directory_store.h"
 #include "archive/object_store/record_log.h"
 #include "programs/lab/scenario_cluster.h"
+#include "roles/gateway/mirror/mirror_driver.h"
 
 namespace obt {
 
@@ -17,18 +18,26 @@ FileDeleter::FileDeleter(SimulationContext& context, const SimulatedNodes& nodes
 }
 
 void FileDeleter::send_request(const FileDeletion& deletion) {
-  client_.send_request(deletion.node,
-                       [this, &deletion](SimulatedNode& node, const SimulatedClient::Completion& completion) {
-                         node.get_loop().submit_work(
-                             WorkLane::kRequest, [this, &node, &deletion] { delete_files(node, deletion); },
-                             [completion](const std::optional<Error>& error) {
-                               if (error) spdlog::info("the deletion failed: {}", error->what());
-                               completion();
-                             });
-                       });
+  client_.send_request(
+      deletion.node, [this, &deletion](SimulatedNode& node, const SimulatedClient::Completion& completion) {
+        const auto files = std::make_shared<std::vector<DeletedFile>>();
+        const auto finish_request = [this, files, completion](const std::optional<Error>& error) {
+          if (error) spdlog::info("the mirror lacks the deletion: {}", error->what());
+          if (!error) std::ranges::copy(*files, std::back_inserter(deleted_files_));
+          completion();
+        };
+        node.get_loop().submit_work(
+            WorkLane::kRequest, [this, &node, &deletion, files] { delete_files(node, deletion, *files); },
+            [&node, finish_request](const std::optional<Error>& error) {
+              if (error) spdlog::info("the deletion failed: {}", error->what());
+              MirrorDriver* mirror = node.get_engine().find_store_mirror();
+              mirror ? mirror->confirm_log(kDeletionLogKey, finish_request) : finish_request(std::nullopt);
+            });
+      });
 }
 
-void FileDeleter::delete_files(SimulatedNode& node, const FileDeletion& deletion) {
+void FileDeleter::delete_files(SimulatedNode& node, const FileDeletion& deletion,
+                               std::vector<DeletedFile>& deleted_files) {
   const NodeConfig& config = node.get_config();
   if (node.get_engine().get_snapshot().is_catching_up)
     throw Error(ErrorCode::kUnavailable, "{} is catching up", config.name);
@@ -49,7 +58,7 @@ void FileDeleter::delete_files(SimulatedNode& node, const FileDeletion& deletion
     }
     if (!statuses.empty()) files.delete_files(statuses, DeletionKind::kRemoval, confirm_kept_files);
     for (const TransferStatus& status : statuses)
-      deleted_files_.push_back({{start, context_.get_time()}, config.id, status});
+      deleted_files.push_back({{start, context_.get_time()}, config.id, status});
   };
   const ScenarioTransfer& row = context_.scenario.transfers[deletion.row_index];
   CatalogQuery query{.node_name = context_.scenario.get_node(row.node).name,

@@ -22,7 +22,8 @@ class FileDeleter {
   };
 
   void send_request(const FileDeletion& deletion);
-  void delete_files(SimulatedNode& node, const FileDeletion& deletion);
+  void delete_files(SimulatedNode& node, const FileDeletion& deletion,
+                    std::vector<DeletedFile>& deleted_files);
 
   SimulationContext& context_;
   const SimulatedNodes& nodes_;

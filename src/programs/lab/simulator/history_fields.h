@@ -40,6 +40,7 @@ constexpr const auto& get_enum_names(EventAction) { return kEventActionNames; }
 constexpr const auto& get_enum_names(DeviceFaultType) { return kDeviceFaultNames; }
 constexpr const auto& get_enum_names(BaseFaultType) { return kBaseFaultNames; }
 constexpr const auto& get_enum_names(StoreFaultType) { return kStoreFaultNames; }
+constexpr const auto& get_enum_names(MirrorFaultType) { return kMirrorFaultNames; }
 
 void visit_record_lists(SimulationCase& value, auto&& visit) {
   visit("settings", value);
@@ -56,6 +57,7 @@ void visit_record_lists(SimulationCase& value, auto&& visit) {
   visit("device_fault", value.device_faults);
   visit("base_fault", value.base_faults);
   visit("store_fault", value.store_faults);
+  visit("mirror_fault", value.mirror_faults);
   visit("station_drain", value.station_drain);
   visit("priority_change", value.priority_changes);
   visit("decommission", value.decommissions);
@@ -174,6 +176,12 @@ void visit_fields(StoreFault& value, auto&& visit) {
   visit("type", value.type);
   visit("time", value.time);
   visit("snapshot_time", value.snapshot_time);
+  visit("duration", value.duration);
+}
+
+void visit_fields(MirrorFault& value, auto&& visit) {
+  visit("type", value.type);
+  visit("time", value.time);
   visit("duration", value.duration);
 }
 

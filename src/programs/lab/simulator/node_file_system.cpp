@@ -18,11 +18,11 @@ NodeFileSystem::NodeFileSystem(SimulatedFileSystem& disk, SimulatedFileSystem& s
       observer_(std::move(observer)) {}
 
 SimulatedFileSystem& NodeFileSystem::select_disk(const Path& path) const {
-  return is_below(path, store_directory_) ? store_disk_ : disk_;
+  return is_store_path(path) ? store_disk_ : disk_;
 }
 
 SimulatedFileSystem& NodeFileSystem::access_disk(const Path& path) const {
-  if (is_process_killed_ || (!is_store_reachable_ && is_below(path, store_directory_)))
+  if (is_process_killed_ || (!is_store_reachable_ && is_store_path(path)))
     throw Error(ErrorCode::kIo, "cannot access {}: Host is down", path.string());
   return select_disk(path);
 }
@@ -42,7 +42,7 @@ void NodeFileSystem::rename_path(const Path& from, const Path& to, RenameMode mo
     access_disk(to).rename_path(from, to, mode);
     observer_(to);
   };
-  if (!run_store_change_ || !is_below(to, store_directory_)) return apply();
+  if (!run_store_change_ || !is_store_path(to)) return apply();
   const bool is_record = !access_disk(from).get_status(from).value_or(FileStatus()).is_directory;
   run_store_change_({to, is_record && mode == RenameMode::kNoReplace, apply});
 }

@@ -5,6 +5,8 @@
 
 namespace obt {
 
+inline constexpr const char* kSimulatedMirrorRoot = "/mirror";  // It is on the disk of the store.
+
 bool is_below(const Path& path, const Path& directory);  // Also true for `directory` itself.
 
 // A rename in the object store, which is how every record and object appears there.
@@ -49,6 +51,9 @@ class NodeFileSystem final : public FileSystem {
   }
 
  private:
+  bool is_store_path(const Path& path) const {
+    return is_below(path, store_directory_) || is_below(path, kSimulatedMirrorRoot);
+  }
   SimulatedFileSystem& access_disk(const Path& path) const;  // Throws for a store that is unreachable.
 
   SimulatedFileSystem& disk_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/publication/publication_log.h"
 #include "programs/lab/analysis/visible_path.h"
 #include "programs/lab/scenario_cluster.h"
 #include "programs/lab/simulator/simulated_content.h"
@@ -23,6 +24,23 @@ std::set<Path> list_objects(const SimulatedFileSystem& disk, const Path& path) {
     objects.insert(object);
   });
   return objects;
+}
+
+// Whether a commit in the store at `root` publishes `path`.
+bool has_simulated_commit(const SimulatedFileSystem& disk, const Path& root, const Path& path) {
+  bool is_found = false;
+  disk.visit_files(root / kPublicationLogsKey, [&](const Path& record_path, const SparseBytes& bytes) {
+    if (record_path.extension() != ".commit") return;
+    Bytes record(bytes.get_size());
+    bytes.read_at(0, record);
+    for (const Decision& decision : decode_record<CommitRecord>(record_path, record).decisions) {
+      is_found |= decision.kind == DecisionKind::kPublish &&
+                  root / format_decided_key(record_path.parent_path().filename(), decision.manifest,
+                                            decision.sequence) ==
+                      path;
+    }
+  });
+  return is_found;
 }
 
 }  // namespace
@@ -49,12 +67,35 @@ void PublicationMonitor::audit_release(const SimulatedNode& node, const Transfer
       row_index ? unaudited_pushes_.extract(*row_index) : decltype(unaudited_pushes_)::node_type();
   if (!entry) return;
   const StoredPush& file = entry.mapped();
-  SimulatedFileSystem disk;
-  disk.restore_snapshot(node.get_store_disk().take_durable_snapshot(file.path), "/object");
-  if (hash_path(disk, "/object") == file.sha256) return;
-  context_.add_violation(
-      Promise::kCustody, row_index,
-      fmt::format("{} released its copy before {} was durable", node.get_config().name, file.path.string()));
+  const auto audit_path = [&](const Path& path) {
+    SimulatedFileSystem disk;
+    disk.restore_snapshot(node.get_store_disk().take_durable_snapshot(path), "/object");
+    if (hash_path(disk, "/object") == file.sha256) return;
+    context_.add_violation(
+        Promise::kCustody, row_index,
+        fmt::format("{} released its copy before {} was durable", node.get_config().name, path.string()));
+  };
+  if (is_primary_audited_) audit_path(file.path);
+  if (!mirror_root_.empty())
+    audit_path(mirror_root_ / file.path.lexically_relative(context_.cluster.archive.store));
+}
+
+void PublicationMonitor::handle_promotion(SimulatedFileSystem& store_disk) {
+  is_primary_audited_ = true;
+  std::vector<ObservedFile>& files = context_.observation.files;
+  for (std::size_t index = files.size(); index-- > 0;) {
+    const ObservedFile& file = files[index];
+    if (file.direction != Direction::kPush || store_disk.take_snapshot(file.path)) continue;
+    if (was_deleted(file.path) && has_simulated_commit(store_disk, context_.cluster.archive.store, file.path))
+      continue;
+    spdlog::info("the promoted store lacks {}", file.path);
+    recorded_files_.erase({file.path, file.sha256});
+    std::erase_if(present_files_, [&](const PresentFile& present) { return present.file_index == index; });
+    for (PresentFile& present : present_files_) present.file_index -= present.file_index > index;
+    files.erase(files.begin() + static_cast<std::ptrdiff_t>(index));
+  }
+  std::erase_if(unaudited_pushes_,
+                [&](const auto& entry) { return !store_disk.take_snapshot(entry.second.path); });
 }
 
 void PublicationMonitor::delete_pulled_files() {

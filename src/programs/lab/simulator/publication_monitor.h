@@ -19,6 +19,10 @@ class PublicationMonitor {
   void expect_deletion(const std::string& path);  // A user has asked a node to delete the file.
   bool was_deleted(const std::string& path) const { return deleted_paths_.contains(path); }
   void cancel_release_audits() { unaudited_pushes_.clear(); }
+  void set_audited_mirror(Path root) { mirror_root_ = std::move(root); }  // Empty if none is complete.
+  void skip_primary_audits() { is_primary_audited_ = false; }             // Until handle_promotion().
+  // The checks treat the pushes that the promoted store lacks as if they had never been published.
+  void handle_promotion(SimulatedFileSystem& store_disk);
   void verify_files();  // Sets ObservedFile::is_intact_at_end.
   bool was_restored(NodeId node, std::size_t row_index) const {
     return restored_rows_.contains({node, row_index});
@@ -45,6 +49,8 @@ class PublicationMonitor {
   SimulationContext& context_;
   Path objects_directory_;
   Path recovered_directory_;
+  Path mirror_root_;
+  bool is_primary_audited_ = true;
   std::set<std::pair<std::string, Sha256Digest>> recorded_files_;
   std::vector<PresentFile> present_files_;
   std::set<std::string> deleted_paths_;

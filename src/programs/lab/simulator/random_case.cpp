@@ -9,6 +9,7 @@ namespace {
 constexpr double kLargeCaseProbability = 0.03;
 constexpr std::uint64_t kLargeCaseScale = 12;
 constexpr std::uint64_t kDataSetSeedPeriod = 5;
+constexpr std::uint64_t kMirrorSeedPeriod = 7;
 constexpr std::uint64_t kMultipartSeedPeriod = 500;
 constexpr double kLongGapProbability = 0.25;
 constexpr double kDirectoryProbability = 0.1;
@@ -73,6 +74,9 @@ class CaseGenerator {
     if (random_.draw_bool(kShardPutProbability)) add_shard_puts();
     if (random_.draw_bool(kRestoreProbability)) add_restores();
     if (shares_pulls) add_holder_faults();
+    if (fault_kinds.empty() && scenario_.seed % kMirrorSeedPeriod == kMirrorSeedPeriod - 1)
+      add_random_mirror_faults(result_, random_);
+    if (!result_.mirror_faults.empty()) remove_primary_damage();
     return std::move(result_);
   }
 
@@ -83,6 +87,14 @@ class CaseGenerator {
   }
 
   Duration draw_time() { return draw_busy_time(scenario_, random_); }
+
+  // The simulated operator does not repair a primary that has a mirror.
+  void remove_primary_damage() {
+    std::erase_if(result_.store_faults,
+                  [](const StoreFault& fault) { return fault.type != StoreFaultType::kFull; });
+    std::erase_if(result_.base_faults,
+                  [](const BaseFault& fault) { return fault.type == BaseFaultType::kPrunedFiles; });
+  }
 
   void draw_settings() {
     scenario_.duration = random_.draw_duration(5s, 25s);

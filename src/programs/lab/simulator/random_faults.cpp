@@ -92,6 +92,18 @@ class FaultGenerator {
     }
   }
 
+  // Gateways are often lost together with their store.
+  void add_mirror_fault(MirrorFaultType type) {
+    result_.mirror_faults.push_back(
+        {type, time_, random_.draw_duration(1ms, random_.draw_element<Duration>({1s, 4s, 20s}))});
+    const double wipe_probability =
+        type == MirrorFaultType::kMirrorOutage ? 0 : random_.draw_element<double>({0, 0.5, 1});
+    for (const NodeId gateway : list_nodes(scenario_, Role::kArchive)) {
+      if (random_.draw_bool(wipe_probability))
+        scenario_.events.push_back({time_, kWipe, gateway, random_.draw_duration(10ms, 3s)});
+    }
+  }
+
   void add_base_fault() {
     using enum BaseFaultType;
     const auto checkpoint =
@@ -244,6 +256,11 @@ constexpr auto kFaultKinds = std::to_array<FaultKind>({
     {"decommission", 1, call_method<&FaultGenerator::add_decommission>},
     {"key_rotation", 1, call_method<&FaultGenerator::add_key_rotation>},
     {"added_station", 1, call_method<&FaultGenerator::add_station>},
+    // add_random_mirror_faults() draws these.
+    {"lost_primary", 0, call_method<&FaultGenerator::add_mirror_fault, MirrorFaultType::kLostPrimary>},
+    {"early_promotion", 0, call_method<&FaultGenerator::add_mirror_fault, MirrorFaultType::kEarlyPromotion>},
+    {"lost_mirror", 0, call_method<&FaultGenerator::add_mirror_fault, MirrorFaultType::kLostMirror>},
+    {"mirror_outage", 0, call_method<&FaultGenerator::add_mirror_fault, MirrorFaultType::kMirrorOutage>},
 });
 
 void sort_events(Scenario& scenario) { std::ranges::stable_sort(scenario.events, {}, &ScenarioEvent::time); }
@@ -272,6 +289,17 @@ void add_random_faults(SimulationCase& simulation_case, SeededRandom& random) {
   for (int count = random.draw_element<int>({0, 2, 6, 10, 15, 20, 30, 40}); count > 0; --count) {
     generator.set_time(draw_busy_time(simulation_case.scenario, random));
     random.draw_element(random.draw_bool(0.6) ? kinds : favoured_kinds)->add_fault(generator);
+  }
+  sort_events(simulation_case.scenario);
+}
+
+void add_random_mirror_faults(SimulationCase& simulation_case, SeededRandom& random) {
+  using enum MirrorFaultType;
+  FaultGenerator generator(simulation_case, random);
+  for (int count = random.draw_element<int>({1, 1, 2, 4}); count > 0; --count) {
+    generator.set_time(draw_busy_time(simulation_case.scenario, random));
+    generator.add_mirror_fault(random.draw_element<MirrorFaultType>(
+        {kLostPrimary, kLostPrimary, kEarlyPromotion, kLostMirror, kMirrorOutage}));
   }
   sort_events(simulation_case.scenario);
 }

@@ -12,5 +12,6 @@ void add_random_faults(SimulationCase& simulation_case, SeededRandom& random);  
 // A few faults of each kind, close together in time and mostly on the same nodes.
 void add_directed_faults(SimulationCase& simulation_case, const std::vector<std::string>& kinds,
                          SeededRandom& random);
+void add_random_mirror_faults(SimulationCase& simulation_case, SeededRandom& random);
 
 }  // namespace obt

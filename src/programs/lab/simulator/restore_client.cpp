@@ -71,7 +71,11 @@ void RestoreClient::submit_restore(SimulatedNode& node, std::size_t index, const
         request_periods_.at(index).end = context_.get_time();
         --pending_count_;
       },
-      [=, this, &node](const Error&) { submit_restore(node, index, submission, completion); });
+      [=, this, &node](const Error&) {
+        node.get_loop().schedule_callback(node.get_loop().get_time() + 500ms, [=, this, &node] {
+          submit_restore(node, index, submission, completion);
+        });
+      });
 }
 
 // Whether both the store and the gateway that accepted the ground request have lost it, and no node lists it.

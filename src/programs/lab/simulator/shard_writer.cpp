@@ -5,6 +5,7 @@
 #include "format/content/containers/input_stream.h"
 #include "format/manifest/hash_chain.h"
 #include "programs/lab/scenario_cluster.h"
+#include "programs/lab/simulator/mirror_faults.h"
 #include "programs/lab/simulator/simulated_content.h"
 
 namespace obt {
@@ -49,6 +50,7 @@ void ShardWriter::put_shard(const ShardPut& put) {
       ->put_shard({.object = format_transfer_name(put.row_index),
                    .is_directory = content.is_directory,
                    .source = create_memory_source(bytes)});
+  confirm_simulated_put(context_, store_disk_, format_transfer_name(put.row_index));
 }
 
 void ShardWriter::record_missing_shard(std::size_t row_index, Duration start, Duration end) {

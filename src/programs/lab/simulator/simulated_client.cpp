@@ -262,7 +262,11 @@ void SimulatedClient::submit_pull(SimulatedNode& node, std::size_t row_index,
                                   const Engine::StatusCallback& callback) {
   node.get_engine().submit_pull(context_.scenario.transfers[row_index].node,
                                 create_submission(context_.scenario, row_index, kSimulationEpoch), callback,
-                                [=, this, &node](const Error&) { submit_pull(node, row_index, callback); });
+                                [=, this, &node](const Error&) {
+                                  node.get_loop().schedule_callback(
+                                      node.get_loop().get_time() + kRetryInterval,
+                                      [=, this, &node] { submit_pull(node, row_index, callback); });
+                                });
 }
 
 void SimulatedClient::submit_data_set(SimulatedNode& node, std::size_t row_index,

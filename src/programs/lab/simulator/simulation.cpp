@@ -12,6 +12,7 @@
 #include "programs/lab/simulator/file_deleter.h"
 #include "programs/lab/simulator/file_losses.h"
 #include "programs/lab/simulator/leak_audit.h"
+#include "programs/lab/simulator/mirror_faults.h"
 #include "programs/lab/simulator/publication_monitor.h"
 #include "programs/lab/simulator/restore_client.h"
 #include "programs/lab/simulator/shard_writer.h"
@@ -39,6 +40,7 @@ class Simulation final : private NodeObserver {
     SeededRandom identity_random(context_.scenario.seed);
     context_.cluster.archive.id = format_archive(context_.cluster.archive, *store_disk_, identity_random);
     client_.prepare_sources(*open_archive(context_.cluster.archive, "lab", *store_disk_, context_.random));
+    mirror_faults_.start_mirror();
     for (const NodeConfig& config : context_.cluster.nodes) add_node(config);
     for (auto& [id, node] : nodes_) {
       if (id != context_.settings.station_addition.value_or(StationAddition()).station) node.start_process();
@@ -130,6 +132,7 @@ class Simulation final : private NodeObserver {
       if (node.is_running() && node.get_engine().get_snapshot().is_catching_up)
         return node.get_config().name + " is still reading the archive's records";
     }
+    if (auto work = mirror_faults_.find_remaining_work()) return work;
     if (auto loss = store_faults_.find_unreported_loss()) return loss;
     if (!context_.settings.must_drain) return std::nullopt;
     if (auto payload = find_leaked_payload(nodes_); payload || !context_.observation.has_all_faults)
@@ -223,6 +226,7 @@ class Simulation final : private NodeObserver {
   SimulatedFaults faults_{context_, nodes_, network_, client_};
   PublicationMonitor publications_{context_};
   StoreFaults store_faults_{context_, nodes_, *store_disk_, publications_};
+  MirrorFaults mirror_faults_{context_, nodes_, *store_disk_, faults_, publications_};
   ArchiveOperator archive_operator_{context_, nodes_};
   DrainMonitor drain_{context_, nodes_, client_, publications_};
   FileDeleter file_deleter_{context_, nodes_, client_, publications_};

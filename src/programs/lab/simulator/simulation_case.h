@@ -65,6 +65,21 @@ struct StoreFault {
   Duration duration{};       // Of the other types: until the operator has repaired the store.
 };
 
+enum class MirrorFaultType {
+  kLostPrimary,
+  kEarlyPromotion,  // The primary and its gateways are intact, and keep running.
+  kLostMirror,
+  kMirrorOutage,
+};
+inline constexpr auto kMirrorFaultNames =
+    std::to_array<std::string_view>({"lost_primary", "early_promotion", "lost_mirror", "mirror_outage"});
+
+struct MirrorFault {  // It waits for the end of the previous one, and a promotion for a complete mirror.
+  MirrorFaultType type = MirrorFaultType::kLostPrimary;
+  Duration time{};
+  Duration duration{};  // Until the operator acts.
+};
+
 struct StationDrain {
   NodeId station = kNoNode;
   Duration start{};
@@ -143,6 +158,7 @@ struct SimulationCase {
   std::vector<DeviceFault> device_faults;
   std::vector<BaseFault> base_faults;
   std::vector<StoreFault> store_faults;
+  std::vector<MirrorFault> mirror_faults;  // With any, the store has a mirror.
   std::optional<StationDrain> station_drain;
   std::vector<PriorityChange> priority_changes;
   std::vector<Decommission> decommissions;

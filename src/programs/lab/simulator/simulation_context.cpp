@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "programs/lab/scenario_cluster.h"
+#include "programs/lab/simulator/node_file_system.h"
 
 namespace obt {
 namespace {
@@ -26,6 +27,7 @@ SimulationContext::SimulationContext(const SimulationCase& simulation_case)
       initial_plan(create_initial_plan(scenario, simulation_case.station_addition)),
       random(compute_split_mix(scenario.seed, 1)) {
   cluster.archive = {.store = "/archive"};  // Also for a scenario that names S3.
+  if (!settings.mirror_faults.empty()) cluster.archive.mirror = MirrorConfig{kSimulatedMirrorRoot};
   observation.origin = kSimulationEpoch;
   observation.maximum_detection_delay = 0s;
   observation.has_all_faults = simulation_case.drain_passes && !simulation_case.packet_filter;

@@ -76,7 +76,38 @@ std::set<Path> list_bases(SimulatedFileSystem& disk, const Path& root) {
   return directories;
 }
 
+// A gateway keeps part of its custody in the store.
+std::vector<Path> list_chunk_paths(const SimulatedFileSystem& disk, const Path& root) {
+  std::vector<Path> paths;
+  disk.visit_files(root / kSpillKey, [&](const Path& path, const SparseBytes&) { paths.push_back(path); });
+  return paths;
+}
+
+void record_lost_chunks(SimulationContext& context, SimulatedFileSystem& disk,
+                        const std::vector<Path>& chunk_paths) {
+  for (const Path& path : chunk_paths) {
+    if (disk.get_status(path)) continue;
+    const NodeId gateway = context.cluster.get_node(path.parent_path().filename().native()).id;
+    const SpillChunk chunk = parse_chunk_name(path.filename()).value();
+    ObservedFault& loss = context.record_fault(FaultType::kCorruption, gateway, 0s);
+    loss.transfer_id = chunk.descriptor.id;
+    loss.removed_range = chunk.get_range();
+  }
+}
+
 }  // namespace
+
+ObservedFault replace_simulated_store(SimulationContext& context, SimulatedFileSystem& disk,
+                                      const SimulatedFileSystem::Snapshot& snapshot) {
+  const Path root = context.cluster.archive.store;
+  const LogRecords previous_records = read_log_records(disk, root);
+  const std::vector<Path> chunk_paths = list_chunk_paths(disk, root);
+  disk.restore_snapshot(snapshot, root);
+  record_lost_chunks(context, disk, chunk_paths);
+  ObservedFault losses;
+  describe_lost_records(previous_records, read_log_records(disk, root), losses);
+  return losses;
+}
 
 StoreFaults::StoreFaults(SimulationContext& context, const SimulatedNodes& nodes, SimulatedFileSystem& disk,
                          PublicationMonitor& publications)
@@ -129,9 +160,7 @@ void StoreFaults::record_log_losses(FaultType type, Duration snapshot_time,
 void StoreFaults::restore_backup(const StoreFault& fault) {
   const Backup& backup = backups_[&fault];
   ++removal_count_;
-  std::vector<Path> chunk_paths;  // A gateway keeps part of its custody in the store.
-  disk_.visit_files(root_ / kSpillKey,
-                    [&](const Path& path, const SparseBytes&) { chunk_paths.push_back(path); });
+  const std::vector<Path> chunk_paths = list_chunk_paths(disk_, root_);
   const std::set<Path> previous_bases = list_bases(disk_, root_);
   record_log_losses(FaultType::kDiskLoss, backup.time, [&] {
     record_file_losses(context_, nodes_, [&] { disk_.restore_snapshot(backup.snapshot, root_); });
@@ -140,14 +169,7 @@ void StoreFaults::restore_backup(const StoreFault& fault) {
     std::ranges::set_difference(list_bases(disk_, root_), previous_bases,
                                 std::inserter(context_.returned_bases, context_.returned_bases.end()));
   }
-  for (const Path& path : chunk_paths) {
-    if (disk_.get_status(path)) continue;
-    const NodeId gateway = context_.cluster.get_node(path.parent_path().filename().native()).id;
-    const SpillChunk chunk = parse_chunk_name(path.filename()).value();
-    ObservedFault& loss = context_.record_fault(FaultType::kCorruption, gateway, 0s);
-    loss.transfer_id = chunk.descriptor.id;
-    loss.removed_range = chunk.get_range();
-  }
+  record_lost_chunks(context_, disk_, chunk_paths);
   for (const auto& repair : completed_repairs_) repair();
   publications_.cancel_release_audits();
 }

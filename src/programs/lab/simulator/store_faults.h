@@ -6,6 +6,10 @@
 
 namespace obt {
 
+// Records the loss of spilled chunks. Returns a fault, which it does not record, with the lost log records.
+ObservedFault replace_simulated_store(SimulationContext& context, SimulatedFileSystem& disk,
+                                      const SimulatedFileSystem::Snapshot& snapshot);
+
 class StoreFaults {
  public:
   StoreFaults(SimulationContext& context, const SimulatedNodes& nodes, SimulatedFileSystem& disk,

@@ -10,7 +10,7 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
                                      Ledger& ledger, Catalog& catalog, StatusPublisher& statuses,
                                      FailureDetector& failures, GroundSurvey& survey,
                                      DecommissionList& decommissions, ArchiveMonitor& monitor,
-                                     PublicationListener& listener)
+                                     MirrorDriver& mirror, PublicationListener& listener)
     : context_(context),
       peers_(peers),
       router_(router),
@@ -34,7 +34,7 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
       // handle_outcome() does not report a missing file of a former name, whose copy may be here already.
       recovery_(context, monitor, catalog, archive.get_object_store(), *publisher_,
                 [this] { entry_scan_.start(); }),
-      release_gate_(context, ledger, catalog, statuses, monitor, archive.get_object_store(),
+      release_gate_(context, ledger, catalog, statuses, monitor, mirror, archive.get_object_store(),
                     std::bind_front(&PublicationDriver::handle_file_state, this)) {}
 
 bool PublicationDriver::has_outcome(const TransferId& id) const {
@@ -346,7 +346,9 @@ void PublicationDriver::handle_file_state(const StoredFileState& state) {
 
 void PublicationDriver::republish_lost_file(CustodyEntry& entry) {
   if (failures_.find_failure(entry.id)) return release_push(entry.id);  // No complete copy remains.
-  if (is_owner(entry.orbital_node) || ledger_.has_whole_payload(entry)) return submit_to_publisher(entry);
+  // A push that the promoted mirror lacked was never released, so even a part of it may count as a copy.
+  if (is_owner(entry.orbital_node) || ledger_.has_whole_payload(entry) || monitor_.is_promotion_epoch())
+    return submit_to_publisher(entry);
   // Only the owner hears whether the node still holds the rest, so only it collects a copy.
   publisher_->remove_manifest(entry.id);
   ledger_.release_entry(entry);

@@ -31,7 +31,8 @@ class PublicationDriver final : private PublisherClient {
   PublicationDriver(const PublisherEnvironment& environment, Archive& archive, const NodeContext& context,
                     PeerTable& peers, MessageRouter& router, Ledger& ledger, Catalog& catalog,
                     StatusPublisher& statuses, FailureDetector& failures, GroundSurvey& survey,
-                    DecommissionList& decommissions, ArchiveMonitor& monitor, PublicationListener& listener);
+                    DecommissionList& decommissions, ArchiveMonitor& monitor, MirrorDriver& mirror,
+                    PublicationListener& listener);
 
   Publisher& get_publisher() const { return *publisher_; }
   CatalogIndexer& get_indexer() { return indexer_; }

@@ -1,5 +1,8 @@
 #include "roles/gateway/push/release_gate.h"
 
+#include "format/manifest/base_key.h"
+#include "roles/gateway/mirror/mirror_driver.h"
+
 namespace obt {
 namespace {
 
@@ -34,13 +37,14 @@ Problem explain_blocked_release(const StoredFileState& state, const std::string&
 }  // namespace
 
 ReleaseGate::ReleaseGate(const NodeContext& context, Ledger& ledger, Catalog& catalog,
-                         StatusPublisher& statuses, const ArchiveMonitor& monitor,
+                         StatusPublisher& statuses, const ArchiveMonitor& monitor, MirrorDriver& mirror,
                          std::shared_ptr<ObjectStore> store, StateHandler handle_state)
     : context_(context),
       ledger_(ledger),
       catalog_(catalog),
       statuses_(statuses),
       monitor_(monitor),
+      mirror_(mirror),
       files_(catalog, std::move(store)),
       handle_state_(std::move(handle_state)),
       read_job_(context.loop, context.problems, {.subject = "releases", .action = "check published files"},
@@ -57,8 +61,48 @@ bool ReleaseGate::is_decided_push(const TransferId& id) const {
 }
 
 bool ReleaseGate::record_own_commit(const TransferId& id) {
-  if (has_valid_outcomes()) record_condition(id, FileCondition::kPresent);
-  return has_valid_outcomes();
+  if (!has_valid_outcomes()) return false;
+  if (!mirror_.is_required()) {
+    record_condition(id, FileCondition::kPresent);
+    return true;
+  }
+  const std::optional<TransferStatus> push = catalog_.find_status(id);
+  if (push && push->state == TransferState::kVisible && !push->is_missing && !push->is_deleted &&
+      !is_supply_stream(push->stream) && !is_awaiting_mirror(id))
+    await_mirror({*push, FileCondition::kPresent});
+  return false;
+}
+
+bool ReleaseGate::is_awaiting_mirror(const TransferId& id) const {
+  const auto wait = mirror_waits_.find(id);
+  return wait != mirror_waits_.end() && !wait->second.is_confirmed;
+}
+
+bool ReleaseGate::take_mirror_confirmation(const StoredFileState& state) {
+  if (is_awaiting_mirror(state.push.id)) return false;
+  const auto wait = mirror_waits_.extract(state.push.id);
+  return wait && wait.mapped().epoch == monitor_.get_epoch() &&
+         wait.mapped().state.condition == state.condition &&
+         wait.mapped().state.push.sequence == state.push.sequence;
+}
+
+// After a long wait, the primary is read again.
+void ReleaseGate::await_mirror(const StoredFileState& state) {
+  const TransferId id = state.push.id;
+  recent_conditions_.erase(id);
+  if (!mirror_waits_.try_emplace(id, MirrorWait{state, monitor_.get_epoch()}).second) return;
+  mirror_.confirm_push(state,
+                       [this, id, expiry_time = context_.get_time() + kConditionLifetime](bool is_confirmed) {
+                         MirrorWait& wait = mirror_waits_.at(id);
+                         wait.is_confirmed = true;
+                         if (!is_confirmed) {
+                           mirror_waits_.erase(id);
+                         } else if (context_.get_time() < expiry_time && has_valid_outcomes() &&
+                                    wait.epoch == monitor_.get_epoch()) {
+                           return apply_state(StoredFileState(wait.state));
+                         }
+                         request_read(id);
+                       });
 }
 
 void ReleaseGate::record_condition(const TransferId& id, FileCondition condition) {
@@ -71,6 +115,7 @@ void ReleaseGate::record_condition(const TransferId& id, FileCondition condition
 }
 
 void ReleaseGate::request_read(const TransferId& id) {
+  if (is_awaiting_mirror(id)) return;
   requested_ids_.insert(id);
   read_job_.schedule_attempt();
 }
@@ -78,7 +123,7 @@ void ReleaseGate::request_read(const TransferId& id) {
 void ReleaseGate::prepare_reply(const std::vector<TransferId>& ids, std::function<void()> callback) {
   PendingReply reply{.callback = std::move(callback)};
   for (const TransferId& id : ids) {
-    if (ledger_.find_entry(id) != nullptr || !is_decided_push(id)) continue;
+    if (ledger_.find_entry(id) != nullptr || !is_decided_push(id) || is_awaiting_mirror(id)) continue;
     recent_conditions_.erase(id);
     request_read(reply.ids.emplace_back(id));
   }
@@ -164,6 +209,8 @@ void ReleaseGate::apply_state(const StoredFileState& state) {
       !push || std::tie(push->state, push->sequence, push->is_missing) !=
                    std::tie(state.push.state, state.push.sequence, state.push.is_missing))
     return request_read(id);
+  if (!take_mirror_confirmation(state) && allows_release(state.condition) && mirror_.is_required())
+    return await_mirror(state);
   record_condition(id, state.condition);
   if (state.condition == FileCondition::kUnverified) {
     unverified_pushes_.insert_or_assign(id, state.push);

@@ -1,5 +1,6 @@
 // Gives the fleet's nodes permission to drop a copy of a decided push, or to publish it again. Each
-// permission rests on PublishedFiles::read_file_states(), or on this process's own commit.
+// permission rests on PublishedFiles::read_file_states(), or on this process's own commit. With a mirror, a
+// release also waits until the mirror has the same state.
 #pragma once
 
 #include "archive/files/published_files.h"
@@ -9,17 +10,20 @@
 
 namespace obt {
 
+class MirrorDriver;
+
 class ReleaseGate {
  public:
   using StateHandler = std::function<void(const StoredFileState&)>;
 
   // handle_state gets the result of each read, for this gateway's own copy.
   ReleaseGate(const NodeContext& context, Ledger& ledger, Catalog& catalog, StatusPublisher& statuses,
-              const ArchiveMonitor& monitor, std::shared_ptr<ObjectStore> store, StateHandler handle_state);
+              const ArchiveMonitor& monitor, MirrorDriver& mirror, std::shared_ptr<ObjectStore> store,
+              StateHandler handle_state);
 
   // False from a rollback until the catalog says which files the store has lost.
   bool has_valid_outcomes() const;
-  // Returns false if the commit does not count as a read.
+  // Returns false if the commit does not allow a release yet. Then call request_read().
   bool record_own_commit(const TransferId& id);
   // The push has a final status. The read is repeated until it succeeds, and then while the push is watched.
   void request_read(const TransferId& id);
@@ -37,6 +41,15 @@ class ReleaseGate {
     std::function<void()> callback;
   };
 
+  struct MirrorWait {
+    StoredFileState state;
+    std::uint64_t epoch = 0;
+    bool is_confirmed = false;
+  };
+
+  bool is_awaiting_mirror(const TransferId& id) const;
+  bool take_mirror_confirmation(const StoredFileState& state);
+  void await_mirror(const StoredFileState& state);
   bool is_decided_push(const TransferId& id) const;
   bool can_read_store() const { return has_valid_outcomes() && monitor_.has_current_store(); }
   JobAttempt prepare_read();
@@ -52,6 +65,7 @@ class ReleaseGate {
   Catalog& catalog_;
   StatusPublisher& statuses_;
   const ArchiveMonitor& monitor_;
+  MirrorDriver& mirror_;
   const PublishedFiles files_;
   const StateHandler handle_state_;
   std::set<TransferId> requested_ids_;
@@ -64,6 +78,7 @@ class ReleaseGate {
   std::set<TransferId> watched_pushes_;
   TransferId last_reread_id_;
   std::map<TransferId, TransferStatus> unverified_pushes_;
+  std::map<TransferId, MirrorWait> mirror_waits_;
   RetriedJob read_job_;
   RetriedJob hash_job_;  // A changed object must not delay the release of the others.
   Timer watch_timer_{context_.loop, [this] { reread_watched_pushes(); }};

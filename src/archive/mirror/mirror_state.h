@@ -1,0 +1,74 @@
+// The write-once records that say whether a store has a mirror, or is one. See journal/mirror.md.
+#pragma once
+
+#include <mutex>
+
+#include "archive/object_store/guarded_store.h"
+
+namespace obt {
+
+enum class MirrorRole {
+  // Of a primary.
+  kUnmirrored,
+  kFilling,     // Its mirror is getting a first copy, for which no confirmation waits.
+  kMirrored,    // Every confirmation waits for its mirror.
+  kSuperseded,  // Its mirror was promoted.
+  // Of a mirror.
+  kIncomplete,
+  kComplete,  // It has everything that the primary has confirmed.
+  kDetached,
+  kFenced,    // Its promotion has begun.
+  kPromoted,  // It is a primary without a mirror.
+  kDamaged,   // Of either: the record is unreadable.
+  kMaximum = kDamaged,
+};
+
+struct MirrorState {
+  MirrorRole role = MirrorRole::kUnmirrored;
+  std::uint64_t attachment_id = 0;  // Random. A primary and its mirror have the same.
+  std::string peer_store;           // The other store, for messages.
+  std::uint64_t version = 0;        // The record's number, or 0 if the store has none.
+
+  bool is_attached() const { return role == MirrorRole::kFilling || requires_mirror(); }
+  bool requires_mirror() const { return role == MirrorRole::kMirrored || role == MirrorRole::kDamaged; }
+  bool forbids_unmirrored_confirmation() const {
+    return requires_mirror() || role == MirrorRole::kSuperseded;
+  }
+  bool is_following() const { return role == MirrorRole::kIncomplete || role == MirrorRole::kComplete; }
+
+  OBT_FIELDS(role, attachment_id, peer_store)
+};
+
+// The record with the highest number decides. Methods are thread-safe. They block and throw Error, except
+// for get_state().
+class MirrorStateLog {
+ public:
+  // Two concurrent reads, unless the state has changed. A store that is being destroyed must not seem to
+  // return to an earlier state, so this throws kUnavailable if the last record that it has read is gone.
+  MirrorState read_state(ObjectStore& store);
+  MirrorState get_state() const;  // The newest that this object has read or written.
+  // Creates the record after next_state.version, unless another writer has. Returns the state after that.
+  MirrorState append_state(ObjectStore& store, const MirrorState& next_state);
+  MirrorState change_role(ObjectStore& store, MirrorState state, MirrorRole role);  // Likewise.
+
+ private:
+  mutable std::mutex mutex_;
+  MirrorState state_;
+};
+
+// `cause` has kept the mirror from confirming a change that the primary already has.
+inline Error explain_unconfirmed_change(const Error& cause) {
+  return {ErrorCode::kUnavailable, "only the primary store has recorded the change, because {}",
+          cause.what()};
+}
+
+// The remaining functions block and throw Error.
+bool was_promoted(ObjectStore& mirror, std::uint64_t attachment_id);
+// Throws kUnavailable, and refuses all access to `store`, unless gateways may use it as their primary.
+void require_primary_role(GuardedStore& store, MirrorStateLog& states);
+
+// A gateway writes its acknowledgment to the primary once its confirmations wait for the mirror.
+void acknowledge_mirror(ObjectStore& primary, std::uint64_t attachment_id, const std::string& gateway_name);
+std::vector<std::string> list_acknowledging_gateways(ObjectStore& primary, std::uint64_t attachment_id);
+
+}  // namespace obt

@@ -1,0 +1,51 @@
+// Destroys the primary store or its mirror, and acts as the operator who then promotes, detaches and
+// attaches.
+#pragma once
+
+#include <deque>
+
+#include "archive/mirror/mirror_state.h"
+#include "programs/lab/simulator/publication_monitor.h"
+#include "programs/lab/simulator/simulated_faults.h"
+
+namespace obt {
+
+class MirrorFaults {
+ public:
+  MirrorFaults(SimulationContext& context, SimulatedNodes& nodes, SimulatedFileSystem& disk,
+               SimulatedFaults& faults, PublicationMonitor& publications)
+      : context_(context), nodes_(nodes), disk_(disk), faults_(faults), publications_(publications) {}
+
+  void start_mirror();  // Call it before the nodes start, once the store has the initial shards.
+  std::optional<std::string> find_remaining_work() const;
+
+ private:
+  using Step = std::function<bool()>;  // It is repeated while it returns false or throws Error.
+
+  void add_step(const Step& step) { steps_.push_back(step); }
+  void add_delay(Duration duration);
+  void run_steps();
+  void add_promotion_steps(const MirrorFault& fault);
+  void add_attachment_step();
+  void promote_store();
+  bool replace_primary();
+  bool is_mirror_complete() const;
+  bool has_destroyed_gateway() const;
+
+  SimulationContext& context_;
+  SimulatedNodes& nodes_;
+  SimulatedFileSystem& disk_;
+  SimulatedFaults& faults_;
+  PublicationMonitor& publications_;
+  const Path primary_root_ = context_.cluster.archive.store;
+  std::deque<Step> steps_;
+  std::size_t pending_count_ = 0;            // Of the faults whose time has not come.
+  std::optional<std::size_t> outage_index_;  // Into Observation::faults, while a fault has steps.
+  SimulatedFileSystem::Snapshot former_primary_;
+};
+
+MirrorRole read_simulated_role(const SimulatedFileSystem& disk, const Path& root);  // Of the store at `root`.
+// Does what the API does before it acknowledges a put. Throws Error.
+void confirm_simulated_put(SimulationContext& context, SimulatedFileSystem& disk, const std::string& object);
+
+}  // namespace obt

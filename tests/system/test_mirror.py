@@ -1,0 +1,195 @@
+"""The mirror of the archive's store, between two directories and between two MinIO servers."""
+
+import json
+import os
+import re
+import signal
+
+import pytest
+from archive_cluster import ArchiveCluster, remove_path
+from lab_support import wait_until
+from s3_support import BUCKET, MinioServer
+
+GATEWAYS = ("archive-1", "archive-2")
+
+
+class Store:
+    """`root` is the store on disk. MinIO keeps each object there as a directory."""
+
+    def __init__(self, directory, minio):
+        self.minio = minio
+        self.root = minio.directory / "data" / BUCKET / directory.name if minio else directory
+        self.settings = f'store = "{directory}"\n'
+        if minio:
+            endpoint = f"http://127.0.0.1:{minio.port}"
+            self.settings = f'store = "s3://{BUCKET}/{directory.name}"\nendpoint = "{endpoint}"\n'
+
+    def stop_serving(self):
+        self.minio.kill_process() if self.minio else self.root.rename(self.root.with_suffix(".unmounted"))
+
+    def resume_serving(self):
+        self.minio.start_process() if self.minio else self.root.with_suffix(".unmounted").rename(self.root)
+
+    def list_file_names(self):
+        return [path.name for path in sorted(self.root.glob("objects/sat-01/s/*/*"))]
+
+
+class MirroredCluster(ArchiveCluster):
+    def __init__(self, directory, servers):
+        self.servers = servers
+        super().__init__(directory, None)
+        self.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21, "archive-2": 22})
+        self.primary = Store(directory / "primary", servers[0])
+        self.mirror = Store(directory / "mirror", servers[1])
+        self.remove_archive_id()
+
+    def configure_stores(self, primary, mirror=None):
+        settings, nodes = self.cluster_file.read_text().split("[[nodes]]", 1)
+        text = "[archive]\n" + "".join(re.findall(r'id = "\w+"\n', settings)) + primary.settings
+        if mirror:
+            text += "[archive.mirror]\n" + mirror.settings
+        self.cluster_file.write_text(f"{text}[[nodes]]{nodes}")
+
+    def attach_mirror(self, primary, mirror):
+        self.configure_stores(primary, mirror)
+        self.run_tool("archive", "format")
+        for name in set(GATEWAYS) & set(self.processes):
+            self.processes[name].send_signal(signal.SIGHUP)
+
+    def promote_store(self, store):
+        """Stops the archive nodes, and starts them with empty disks."""
+        for name in GATEWAYS:
+            self.wipe_node(name)
+        self.configure_stores(store)
+        self.run_tool("archive", "promote")
+        self.start_nodes(*GATEWAYS)
+
+    def put_shard(self, name, content, **options):
+        (self.directory / "shard").write_bytes(content)
+        return self.run_command("archive-1", "put", self.directory / "shard", name, **options)
+
+    def list_shard_names(self):
+        return [shard["object"] for shard in self.run_json("archive-1", "ls", "shards/")["shards"]]
+
+    def find_problem(self, kind):
+        problems = [p for node in GATEWAYS for p in self.run_json(node, "status").get("problems", [])]
+        return next((problem for problem in problems if problem["kind"] == kind), None)
+
+    def wait_for_publication(self, *names):
+        transfers = [self.submit_file(name) for name in names]
+        wait_until(lambda: self.get_status(transfers[-1]).get("state") == "visible")
+        return transfers
+
+
+@pytest.fixture(params=["directory", "s3"])
+def cluster(request, tmp_path, monkeypatch):
+    """No store is formatted, and no node runs."""
+    servers = [MinioServer(tmp_path / name, monkeypatch) if request.param == "s3" else None for name in "ab"]
+    cluster = MirroredCluster(tmp_path, servers)
+    yield cluster
+    cluster.kill_nodes(*cluster.processes)
+    for server in filter(None, servers):
+        server.kill_process()
+
+
+def start_with_mirror(cluster):
+    cluster.attach_mirror(cluster.primary, cluster.mirror)
+    cluster.start_nodes(*cluster.nodes)
+
+
+def test_promoted_mirror_has_everything_that_was_confirmed(cluster):
+    start_with_mirror(cluster)
+    large_content = os.urandom(20 << 20)
+    (cluster.directory / "large").write_bytes(large_content)
+    cluster.run_command("sat-01", "push", cluster.directory / "large", "--stream", "s", "--wait")
+    deleted_file = cluster.publish_file("deleted")
+    cluster.run_command("archive-2", "rm", deleted_file["id"])
+    for name in ("kept", "removed"):
+        cluster.put_shard(name, large_content[: 1 << 20] + name.encode())
+    cluster.run_command("archive-1", "rm", "shards/removed")
+    cluster.kill_nodes("sat-01")
+    cluster.run_command("archive-1", "pull", "kept", "--to", "sat-01", "--stream", "p")
+    cluster.primary.stop_serving()
+
+    cluster.promote_store(cluster.mirror)
+    assert cluster.list_files() == {1: "large"}
+    assert cluster.list_shard_names() == ["kept"]
+    cluster.run_command("archive-1", "get", "sat-01/s/1", "--output", cluster.directory / "download")
+    assert (cluster.directory / "download").read_bytes() == large_content
+    cluster.start_nodes("sat-01")
+    wait_until(lambda: list(cluster.get_data_directory("sat-01").glob("inbox/p/*/kept")))
+    assert cluster.publish_file("next")["sequence"] == 3
+
+
+def test_pushes_that_the_mirror_lacks_are_published_again_in_order(cluster):
+    start_with_mirror(cluster)
+    cluster.publish_file("mirrored")
+    cluster.mirror.stop_serving()
+    transfers = cluster.wait_for_publication("second", "third", "fourth")
+    problem = wait_until(lambda: cluster.find_problem("mirror_unavailable"))
+    assert "obt archive detach" in json.dumps(problem)
+    assert "mirror" in cluster.put_shard("refused", b"1", expected_status=1).stderr
+    assert cluster.get_status(transfers[0], "sat-01")["state"] != "visible"
+
+    cluster.primary.stop_serving()
+    cluster.mirror.resume_serving()
+    cluster.promote_store(cluster.mirror)
+    assert [cluster.wait_for_file(transfer)["sequence"] for transfer in transfers] == [2, 3, 4]
+    assert cluster.mirror.list_file_names() == ["mirrored", "second", "third", "fourth"]
+
+
+def test_former_primary_confirms_and_releases_nothing(cluster):
+    start_with_mirror(cluster)
+    first_file = cluster.publish_file("first")
+    cluster.configure_stores(cluster.mirror)
+    cluster.run_tool("archive", "promote")  # The archive nodes still run on the former primary.
+    transfer = cluster.submit_file("second")
+    cluster.put_shard("refused", b"1", expected_status=1)
+    cluster.run_command("archive-2", "rm", first_file["id"], expected_status=1)
+    for name in GATEWAYS:
+        wait_until(lambda name=name: "promoted" in cluster.run_command(name, "status").stdout)
+    assert cluster.get_status(transfer, "sat-01")["state"] != "visible"
+
+    cluster.kill_nodes(*GATEWAYS)
+    cluster.configure_stores(cluster.primary)  # Nor does a cluster file without the mirror revive it.
+    cluster.start_nodes("archive-1")
+    assert "promoted" in cluster.put_shard("refused", b"1", expected_status=1).stderr
+
+    cluster.kill_nodes("archive-1")
+    cluster.configure_stores(cluster.mirror)
+    cluster.start_nodes(*GATEWAYS)
+    assert cluster.wait_for_file(transfer)["sequence"] == 2
+    assert cluster.list_files() == {1: "first", 2: "second"}
+    assert cluster.list_shard_names() == []
+
+
+def test_lost_mirror_is_detached_and_replaced_while_the_fleet_runs(cluster):
+    start_with_mirror(cluster)
+    cluster.put_shard("shard", b"1")
+    cluster.publish_file("first")
+    cluster.mirror.stop_serving()
+    (transfer,) = cluster.wait_for_publication("second")
+    assert "do not promote" in cluster.run_tool("archive", "detach").stderr
+    cluster.wait_for_file(transfer)
+    wait_until(lambda: cluster.find_problem("mirror_detached"))
+
+    replacement = Store(cluster.directory / "replacement", cluster.servers[0])
+    cluster.attach_mirror(cluster.primary, replacement)
+    cluster.publish_file("third")
+    wait_until(lambda: (replacement.root / "mirror/states/2").exists())  # The first copy has ended.
+    cluster.publish_file("fourth")
+    remove_path(cluster.primary.root)
+    cluster.promote_store(replacement)
+    assert cluster.list_files() == {1: "first", 2: "second", 3: "third", 4: "fourth"}
+    assert cluster.list_shard_names() == ["shard"]
+
+
+def test_only_a_complete_mirror_is_promoted_and_no_node_serves_one(cluster):
+    cluster.configure_stores(cluster.primary)
+    cluster.run_tool("archive", "format")
+    assert "is no mirror" in cluster.run_tool("archive", "promote", expected_status=1).stderr
+    cluster.attach_mirror(cluster.primary, cluster.mirror)
+    cluster.configure_stores(cluster.mirror)
+    assert "first copy" in cluster.run_tool("archive", "promote", expected_status=1).stderr
+    cluster.start_nodes("archive-1")
+    assert "it is a mirror" in cluster.put_shard("refused", b"1", expected_status=1).stderr
