@@ -1,6 +1,7 @@
 #include "api/submission_steps.h"
 
 #include "api/authorization.h"
+#include "api/fleet_queries.h"
 #include "base/config/text_values.h"
 #include "format/manifest/restore_path.h"
 #include "roles/common/command_log.h"
@@ -97,9 +98,11 @@ std::optional<Sha256Digest> find_shard_digest(const ApiCall& call, const std::st
 void require_prefetch_support(const ApiCall& call, const Submission& submission,
                               std::span<const NodeId> destinations) {
   if (submission.prefetch_bytes == 0 || call.node.get_self().role != Role::kArchive) return;
-  for (const NodeSummary& summary : call.get_snapshot().nodes) {
-    if (summary.payload_version == 0 && summary.node != call.node.get_self().id &&
-        std::ranges::count(destinations, summary.node) > 0) {
+  const auto overview = run_fleet_query<FleetOverview>(call, [](Engine& engine, const auto& callback) {
+    engine.get_fleet_reader().collect_overview(callback);
+  });
+  for (const NodeSummary& summary : overview.summaries) {
+    if (summary.payload_version == 0 && std::ranges::count(destinations, summary.node) > 0) {
       throw Error(ErrorCode::kInvalidArgument,
                   "node {} runs obt {}, which ignores prefetch: upgrade it first",
                   call.get_name_lookup()(summary.node), summary.version);

@@ -237,9 +237,15 @@ def test_new_disk_keeps_older_content_until_each_orbital_node_is_heard(cluster, 
 def test_new_disk_remembers_a_heard_orbital_node_across_a_restart(cluster):
     put_shard(cluster, "old")
     cluster.wipe_node("archive-1")
+    cluster.kill_nodes("archive-2")  # `status` would show its summary of sat-01.
     cluster.start_nodes("archive-1", "sat-01")
-    wait_until(lambda: all("version" in node for node in cluster.run_json("archive-1", "status")["nodes"]))
-    cluster.kill_nodes("sat-01", "gs-01", "archive-2")  # The last two would relay the summary of sat-01.
+    wait_until(
+        lambda: any(
+            node["name"] == "sat-01" and "version" in node
+            for node in cluster.run_json("archive-1", "status")["nodes"]
+        )
+    )
+    cluster.kill_nodes("sat-01", "gs-01")  # The station would relay the summary of sat-01.
     process = cluster.processes.pop("archive-1")
     process.terminate()
     assert process.wait() == 0

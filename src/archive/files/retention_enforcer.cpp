@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "archive/files/catalog_indexer.h"
+#include "custody/store/node_records.h"
 
 namespace obt {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 constexpr ProblemKind kRetentionFailed{"retention_failed", Severity::kWarning};
 constexpr ProblemKind kRetentionSuspended{"retention_suspended", Severity::kWarning};
 constexpr ProblemKind kKeptFileDamaged{"kept_file_damaged", Severity::kCritical};
+constexpr std::string_view kRetentionCursorsRecord = "retention_cursors";
 constexpr Duration kEnforcementInterval = 5s;
 constexpr Duration kDamageCheckInterval = 10min;
 // No cursor shows that a pull has ended, or that another gateway has written a log of a former name.
@@ -34,14 +36,19 @@ RetentionEnforcer::RetentionEnforcer(const NodeContext& context, const PeerTable
             .action = "apply the retention rules",
             .maximum_retry_delay = 20s},
            [this] { return prepare_enforcement(); }) {
+  auto stored = read_node_record<StoredCursors>(context_.store, kRetentionCursorsRecord);
+  applied_position_ = stored.applied_position;
+  clearing_time_ = stored.clearing_time;
+  cursors_ = std::move(stored.nodes);
   job_.schedule_attempt(kEnforcementInterval);
 }
 
 JobAttempt RetentionEnforcer::prepare_enforcement() {
   job_.schedule_attempt(kEnforcementInterval);
   if (!can_read_archive_()) return {};
-  if (context_.get_time() >= reset_time_) {
-    reset_time_ = context_.get_time() + kCursorLifetime;
+  if (const WallTime now = context_.get_wall_time();
+      now < clearing_time_ || now >= clearing_time_ + kCursorLifetime) {
+    clearing_time_ = now;
     clear_cursors();
     log_names_.reset();
   }
@@ -58,6 +65,7 @@ JobAttempt RetentionEnforcer::prepare_enforcement() {
   return {[this, assignment] { enforce_policies(assignment); },
           [this, position = policies_.get_position()] {
             report_problems();
+            if (std::exchange(have_cursors_changed_, false)) store_cursors();
             if (position != policies_.get_position()) job_.schedule_attempt();
           }};
 }
@@ -66,6 +74,16 @@ void RetentionEnforcer::clear_cursors() {
   cursors_.clear();
   group_cursors_.clear();
   last_member_cursor_ = 0;
+}
+
+// A restart examines a damaged file again.
+void RetentionEnforcer::store_cursors() {
+  StoredCursors stored{applied_position_, clearing_time_, cursors_};
+  std::erase_if(stored.nodes, [](const auto& item) {
+    return std::ranges::any_of(std::views::values(item.second.streams),
+                               [](const StreamCursor& stream) { return !stream.damage_reasons.empty(); });
+  });
+  put_node_record(context_.store, kRetentionCursorsRecord, stored);
 }
 
 void RetentionEnforcer::enforce_policies(Assignment assignment) {
@@ -106,6 +124,7 @@ void RetentionEnforcer::enforce_policies(Assignment assignment) {
     for (const StreamCursor& stream : std::views::values(cursor.streams))
       cursor.due_time = std::min(cursor.due_time, stream.due_time);
     cursors_[name] = std::move(cursor);
+    have_cursors_changed_ = true;
   }
 }
 

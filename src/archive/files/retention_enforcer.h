@@ -22,11 +22,15 @@ class RetentionEnforcer {
     WallTime due_time = WallTime::max();
     bool ignores_new_files = false;                     // They cannot expire before due_time.
     std::map<std::string, std::string> damage_reasons;  // By path.
+
+    OBT_FIELDS(newest_sequence, due_time, ignores_new_files)
   };
   struct NodeCursor {
     std::optional<Receipt> log_end;
     WallTime due_time;
     std::map<std::string, StreamCursor> streams;
+
+    OBT_FIELDS(log_end, due_time, streams)
   };
   using NodeCursors = std::map<std::string, NodeCursor>;  // By name.
   // A group is examined again only if it has a new member, or when a time is reached.
@@ -37,6 +41,14 @@ class RetentionEnforcer {
     std::map<std::string, std::string> damage_reasons;  // By path.
   };
   using GroupCursors = std::map<GroupHistory, GroupCursor>;
+  // In the local store, so that a restart does not examine every stream again.
+  struct StoredCursors {
+    LogPosition applied_position;
+    WallTime clearing_time;
+    NodeCursors nodes;
+
+    OBT_FIELDS(applied_position, clearing_time, nodes)
+  };
   struct Assignment {
     std::set<std::string> node_names;
     // Set for one gateway, which also takes the logs of all other names: those of renamed and removed nodes.
@@ -47,6 +59,7 @@ class RetentionEnforcer {
   JobAttempt prepare_enforcement();
   void report_problems();
   void clear_cursors();
+  void store_cursors();
   // These run on a worker thread.
   void enforce_policies(Assignment assignment);
   void select_tasks(const std::string& node_name, WallTime now, NodeCursor& cursor,
@@ -66,7 +79,8 @@ class RetentionEnforcer {
   // The loop's thread reads these only between attempts.
   RetentionPolicies policies_{*store_};
   LogPosition applied_position_;
-  MonotonicTime reset_time_;
+  WallTime clearing_time_;  // Of the cursors.
+  bool have_cursors_changed_ = false;
   std::optional<std::vector<std::string>> log_names_;
   NodeCursors cursors_;
   GroupCursors group_cursors_;

@@ -11,9 +11,9 @@ constexpr double kLowestExtrapolatedFraction = 0.1;
 
 }  // namespace
 
-EtaCorrector::EtaCorrector(const NodeContext& context, PeerTable& peers, std::function<void()> handle_change)
+EtaCorrector::EtaCorrector(const NodeContext& context, const PeerTable& peers,
+                           std::function<void()> handle_change)
     : context_(context), peers_(peers), handle_change_(std::move(handle_change)) {
-  peers.contact_observers.add_observer([this](NodeId, ContactState) { update_timer_.arm_after(0s); });
   update_timer_.arm_after(kToleratedSilence);
 }
 

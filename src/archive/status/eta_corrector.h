@@ -12,7 +12,9 @@ namespace obt {
 
 class EtaCorrector {
  public:
-  EtaCorrector(const NodeContext& context, PeerTable& peers, std::function<void()> handle_change);
+  EtaCorrector(const NodeContext& context, const PeerTable& peers, std::function<void()> handle_change);
+
+  void handle_contact_change() { update_timer_.arm_after(0s); }
 
   // `summary` is the last one of the transfer's orbital node, or null.
   void correct_status(TransferStatus& status, const NodeSummary* summary) const;

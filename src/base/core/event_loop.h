@@ -26,6 +26,7 @@ class EventLoop {
   using Completion = std::function<void(const std::optional<Error>&)>;
 
   virtual ~EventLoop() = default;
+  virtual void release_freed_memory() {}  // To the kernel, even if the node is busy.
   virtual MonotonicTime get_time() const = 0;
   virtual WallTime get_wall_time() const = 0;  // May step in either direction.
   // Never calls back from within this call. Callbacks with equal times run in the order of scheduling.

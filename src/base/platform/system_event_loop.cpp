@@ -113,8 +113,10 @@ void SystemEventLoop::release_memory_if_idle() {
   if (heap_trimming_ == HeapTrimming::kNever) return;
   if (std::exchange(recent_job_count_, 0) > kMaximumIdleJobCount)
     return idle_timer_.arm_after(kIdleCheckInterval);
-  malloc_trim(0);
+  release_freed_memory();
 }
+
+void SystemEventLoop::release_freed_memory() { malloc_trim(0); }
 
 void SystemEventLoop::discard_pending_work() {
   for (WorkerPool& pool : pools_) pool.stop_workers();

@@ -41,6 +41,8 @@ class SystemEventLoop final : public EventLoop {
   void discard_pending_work();  // Waits for running work and destroys all pending callbacks.
   bool is_stopped() const { return is_stopped_; }  // Thread-safe.
 
+  void release_freed_memory() override;
+
  private:
   void poll_descriptors();
   void run_posted_callbacks();

@@ -201,7 +201,7 @@ void BundleReceiver::handle_invalid_signature(NodeId peer, const PayloadDescript
     entry = ledger_.ensure_entry(transfer.id, transfer.orbital_node, transfer.direction);
     if (entry != nullptr) entry->peers.try_emplace(peer);
   }
-  if (entry != nullptr && !entry->manifest) invalid_signature_observers.notify_observers(peer, *entry);
+  if (entry != nullptr && !entry->manifest) context_.listener->handle_invalid_signature(peer, *entry);
 }
 
 void BundleReceiver::accept_manifest(NodeId peer, const Manifest& manifest) {

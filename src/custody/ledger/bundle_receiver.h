@@ -21,8 +21,8 @@ class BundleReceiver {
   std::size_t count_active_senders(NodeId peer) const;
 
   ObserverList<NodeId, CustodyEntry&, Range> stored_observers;
-  ObserverList<CustodyEntry&, const Manifest&> reply_observers;     // A verified reply to a pull.
-  ObserverList<NodeId, CustodyEntry&> invalid_signature_observers;  // On the manifest that the entry lacks.
+  ObserverList<CustodyEntry&, const Manifest&> reply_observers;  // A verified reply to a pull.
+
   ObserverList<NodeId, ByteView> plan_observers;
 
  private:

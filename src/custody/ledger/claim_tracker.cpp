@@ -51,6 +51,7 @@ void ClaimTracker::handle_signal(const MessageOrigin& origin, const CustodySigna
   for (std::size_t index = 0; index < signal.holdings.size(); ++index) apply_holding(origin, signal, index);
   if (origin.path != MessagePath::kPosted) observe_boot_id(origin.node, origin.boot_id);
   signal_observers.notify_observers(origin.node, signal);
+  context_.listener->handle_custody_signal(origin.node, signal);
 }
 
 void ClaimTracker::observe_boot_id(NodeId custodian, const BootId& boot_id) {

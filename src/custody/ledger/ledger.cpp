@@ -199,6 +199,7 @@ void Ledger::reset_payload(CustodyEntry& entry) {
 void Ledger::release_entry(CustodyEntry& entry) {
   const TransferId id = entry.id;
   release_observers.notify_observers(entry);
+  context_.listener->handle_entry_release(entry);
   release_payload(entry);
   erase_observers.notify_observers(entry);
   context_.store.erase_record(RecordTable::kCustody, encode_value(id));
@@ -252,6 +253,7 @@ void Ledger::deliver_events() {
       if (delivered_entry_ != nullptr && subscription.events.intersects(events))
         subscription.handler(*delivered_entry_);
     }
+    if (delivered_entry_ != nullptr) context_.listener->handle_entry_events(*delivered_entry_, events);
   }
   for (const auto& callback : callbacks) callback();
 }

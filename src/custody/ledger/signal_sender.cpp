@@ -158,7 +158,7 @@ void SignalSender::handle_query(const MessageOrigin& origin, const CustodyQuery&
       pending_query_counts_[peer] == kMaximumPendingQueries)
     return;
   ++pending_query_counts_[peer];
-  query_observers.notify_observers(peer, query);
+  context_.listener->handle_custody_query(peer, query);
   // The first commit drains pending writes, so that the reply covers every fragment that preceded the query.
   ledger_.commit_changes([this, peer, query] {
     context_.policy->prepare_reply(query.ids, [this, peer, query] { send_reply(peer, query); });

@@ -21,7 +21,6 @@ class SignalSender {
 
   // Called for each released transfer in a signal, before the signal is sent.
   ObserverList<NodeId, const TransferId&> released_holding_observers;
-  ObserverList<NodeId, const CustodyQuery&> query_observers;
 
  private:
   struct PendingSignal {

@@ -1,6 +1,7 @@
 // The identity and devices that all custody and transfer components of one node share.
 #pragma once
 
+#include "custody/messaging/custody_listener.h"
 #include "custody/messaging/link_obstacles.h"
 #include "custody/messaging/trace.h"
 #include "custody/store/custody_store.h"
@@ -31,7 +32,8 @@ struct NodeContext : LinkEnvironment {
   CustodyStore& store;
   TraceSink* trace = nullptr;
   SharedPlan plan;
-  CustodyPolicy* policy = nullptr;  // Set by the role before the loop runs.
+  CustodyPolicy* policy = nullptr;                                    // Set by the role before the loop runs.
+  CustodyListener* listener = &CustodyListener::get_null_listener();  // The role may set it too.
   CustodyCounters counters;
   LinkObstacles link_obstacles;
 

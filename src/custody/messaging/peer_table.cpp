@@ -28,16 +28,21 @@ void PeerTable::set_contact_state(NodeId peer, ContactState state) {
   set_membership(blind_peers_, peer, state == ContactState::kBlind);
   statuses_.erase(peer);
   contact_observers.notify_observers(peer, state);
-  if (has_changed && context_.is_gateway(peer)) ownership_observers.notify_observers();
+  context_.listener->handle_contact_change(peer, state);
+  if (has_changed && context_.is_gateway(peer)) announce_ownership_change();
 }
 
 void PeerTable::set_status(NodeId peer, const PeerStatus& status) {
   const bool has_pause_changed = std::exchange(statuses_[peer], status).paused_pushes != status.paused_pushes;
   if (context_.is_gateway(peer) && record_publishing(peer, !status.cannot_publish, status.handover_delay))
-    ownership_observers.notify_observers();
+    announce_ownership_change();
   set_disk_failed(peer, status.has_failed_disk);
   status_observers.notify_observers(peer, status);
-  if (has_pause_changed) pause_observers.notify_observers();
+  context_.listener->handle_peer_status(peer, status);
+  if (has_pause_changed) {
+    pause_observers.notify_observers();
+    context_.listener->handle_pause_change();
+  }
 }
 
 bool PeerTable::is_push_paused(NodeId peer, const std::optional<Manifest>& manifest) const {
@@ -54,15 +59,16 @@ void PeerTable::set_disk_failed(NodeId node, bool has_failed) {
   } else {
     disk_failure_times_.erase(node);
   }
-  if (context_.is_gateway(node)) ownership_observers.notify_observers();
+  if (context_.is_gateway(node)) announce_ownership_change();
   disk_failure_observers.notify_observers(node);
+  context_.listener->handle_disk_failure_change();
 }
 
 void PeerTable::set_publishing(bool is_publishing, Duration handover_delay) {
   OBT_CHECK(context_.is_gateway(context_.self));
   if (!record_publishing(context_.self, is_publishing, handover_delay)) return;
   publishing_observers.notify_observers();
-  ownership_observers.notify_observers();
+  announce_ownership_change();
 }
 
 bool PeerTable::record_publishing(NodeId gateway, bool is_publishing, Duration handover_delay) {
@@ -94,7 +100,7 @@ void PeerTable::end_handover_delays() {
                              return item.second <= context_.get_time();
                            }) > 0;
   for (const auto& [gateway, time] : handover_times_) handover_timer_.arm_at(time);
-  if (has_changed) ownership_observers.notify_observers();
+  if (has_changed) announce_ownership_change();
 }
 
 Duration PeerTable::get_state_age(NodeId peer) const {
@@ -145,7 +151,7 @@ void PeerTable::update_gateway_rankings() {
   const auto previous_rankings = gateway_rankings_;
   ranked_node_count_ = 0;
   get_gateway_ranking(kNoNode);
-  if (gateway_rankings_ != previous_rankings) ownership_observers.notify_observers();
+  if (gateway_rankings_ != previous_rankings) announce_ownership_change();
 }
 
 NodeId PeerTable::select_gateway(NodeId orbital_node) const {
@@ -181,6 +187,11 @@ NodeId PeerTable::select_relay_station() const {
     if (status.gateway != kNoNode) return station;
   }
   return open_peers_.empty() ? kNoNode : *open_peers_.begin();
+}
+
+void PeerTable::announce_ownership_change() {
+  ownership_observers.notify_observers();
+  context_.listener->handle_ownership_change();
 }
 
 }  // namespace obt

@@ -74,6 +74,7 @@ class PeerTable {
   ObserverList<NodeId> disk_failure_observers;  // has_failed_disk() has changed for that node.
 
  private:
+  void announce_ownership_change();  // Call it instead of notifying ownership_observers.
   // Returns whether can_publish() or keeps_nodes() has changed.
   bool record_publishing(NodeId gateway, bool is_publishing, Duration handover_delay);
   void start_handover_delay(NodeId gateway);

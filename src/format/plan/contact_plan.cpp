@@ -2,18 +2,35 @@
 
 namespace obt {
 
+// It counts first, because vectors that grow side by side fragment the heap.
+ContactPlan::Index ContactPlan::create_index(std::span<const IndexEntry> rows) const {
+  std::map<NodeId, std::size_t> row_counts;
+  for (const IndexEntry row : rows) {
+    ++row_counts[contacts_[row.contact_index].node];
+    ++row_counts[contacts_[row.contact_index].station];
+  }
+  Index index;
+  for (const auto& [participant, row_count] : row_counts) index[participant].reserve(row_count);
+  for (const IndexEntry row : rows) {
+    for (const NodeId participant :
+         {contacts_[row.contact_index].node, contacts_[row.contact_index].station}) {
+      std::vector<IndexEntry>& entries = index[participant];
+      const bool ends_last = entries.empty() || contacts_[row.latest_end_index].end >
+                                                    contacts_[entries.back().latest_end_index].end;
+      entries.push_back(
+          {row.contact_index, ends_last ? row.latest_end_index : entries.back().latest_end_index});
+    }
+  }
+  return index;
+}
+
 ContactPlan::ContactPlan(std::uint64_t version, std::vector<Contact> contacts, RelayPlan relay_plan)
     : version_(version), contacts_(std::move(contacts)), relay_plan_(std::move(relay_plan)) {
   std::ranges::stable_sort(contacts_, {}, &Contact::start);
-  for (std::uint32_t index = 0; index < contacts_.size(); ++index) {
-    const Contact& contact = contacts_[index];
-    for (const NodeId participant : {contact.node, contact.station}) {
-      std::vector<IndexEntry>& entries = index_[participant];
-      const bool ends_last = entries.empty() || contact.end > contacts_[entries.back().latest_end_index].end;
-      entries.push_back({index, ends_last ? index : entries.back().latest_end_index});
-    }
-  }
-  index_passes();
+  std::vector<IndexEntry> rows(contacts_.size());
+  for (std::uint32_t index = 0; index < rows.size(); ++index) rows[index] = {index, index};
+  index_ = create_index(rows);
+  pass_index_ = create_index(link_passes());
   std::vector<Crosslink>& crosslinks = relay_plan_.crosslinks;
   std::ranges::stable_sort(crosslinks, {}, &Crosslink::start);
   for (std::uint32_t index = 0; index < crosslinks.size(); ++index) {
@@ -37,64 +54,66 @@ std::vector<Crosslink> ContactPlan::list_crosslinks(NodeId orbital_node) const {
   return crosslinks;
 }
 
-void ContactPlan::index_passes() {
+std::vector<ContactPlan::IndexEntry> ContactPlan::link_passes() {
   struct LatestPass {
-    std::size_t pass_index = 0;
+    std::uint32_t pass_index = 0;
     std::uint32_t last_row_index = 0;
   };
-  std::vector<PassIndexEntry> passes;
+  std::vector<IndexEntry> passes;
   std::map<std::pair<NodeId, NodeId>, LatestPass> latest_passes;
   next_row_indices_.resize(contacts_.size());
   for (std::uint32_t index = 0; index < contacts_.size(); ++index) {
     const Contact& row = contacts_[index];
     const auto [item, is_first] = latest_passes.try_emplace({row.node, row.station});
     LatestPass& latest = item->second;
-    if (is_first || passes[latest.pass_index].end < row.start) {
-      latest = {passes.size(), index};
-      passes.push_back({index, row.end});
+    if (is_first || contacts_[passes[latest.pass_index].latest_end_index].end < row.start) {
+      latest = {static_cast<std::uint32_t>(passes.size()), index};
+      passes.push_back({index, index});
     } else {
       next_row_indices_[std::exchange(latest.last_row_index, index)] = index;
-      passes[latest.pass_index].end = std::max(passes[latest.pass_index].end, row.end);
+      std::uint32_t& end_index = passes[latest.pass_index].latest_end_index;
+      if (row.end > contacts_[end_index].end) end_index = index;
     }
   }
-  for (PassIndexEntry pass : passes) {
-    const Contact& row = contacts_[pass.first_row_index];
-    for (const NodeId participant : {row.node, row.station}) {
-      std::vector<PassIndexEntry>& entries = pass_index_[participant];
-      pass.latest_end = entries.empty() ? pass.end : std::max(pass.end, entries.back().latest_end);
-      entries.push_back(pass);
-    }
-  }
+  return passes;
+}
+
+std::span<const ContactPlan::IndexEntry> ContactPlan::find_upcoming_entries(const Index& index,
+                                                                            NodeId participant,
+                                                                            WallTime time) const {
+  const auto entries = index.find(participant);
+  if (entries == index.end()) return {};
+  const auto has_ended = [&](const IndexEntry& entry) {
+    return contacts_[entry.latest_end_index].end <= time;
+  };
+  return {std::ranges::partition_point(entries->second, has_ended), entries->second.end()};
 }
 
 std::vector<Contact> ContactPlan::list_upcoming_pass_rows(NodeId participant, WallTime time,
                                                           std::size_t pass_limit) const {
-  const auto entries = pass_index_.find(participant);
-  if (entries == pass_index_.end()) return {};
   std::vector<Contact> rows;
-  auto pass = std::ranges::upper_bound(entries->second, time, {}, &PassIndexEntry::latest_end);
-  for (; pass != entries->second.end() && pass_limit > 0; ++pass) {
-    if (pass->end <= time) continue;
-    --pass_limit;
-    rows.push_back(contacts_[pass->first_row_index]);
-    for (std::uint32_t index = next_row_indices_[pass->first_row_index]; index != 0;
+  for (const IndexEntry& pass : find_upcoming_entries(pass_index_, participant, time)) {
+    if (pass_limit == 0) break;
+    const std::size_t first_index = rows.size();
+    rows.push_back(contacts_[pass.contact_index]);
+    for (std::uint32_t index = next_row_indices_[pass.contact_index]; index != 0;
          index = next_row_indices_[index])
       rows.push_back(contacts_[index]);
+    if (std::ranges::max(std::span(rows).subspan(first_index), {}, &Contact::end).end > time) {
+      --pass_limit;
+    } else {
+      rows.resize(first_index);
+    }
   }
   return rows;
 }
 
 std::vector<Contact> ContactPlan::list_upcoming_contacts(NodeId participant, WallTime time, std::size_t limit,
                                                          WallTime end_time) const {
-  const auto entries = index_.find(participant);
-  if (entries == index_.end()) return {};
   std::vector<Contact> upcoming;
-  auto entry = std::ranges::partition_point(entries->second, [&](const IndexEntry& candidate) {
-    return contacts_[candidate.latest_end_index].end <= time;
-  });
-  for (; entry != entries->second.end() && upcoming.size() < limit; ++entry) {
-    const Contact& contact = contacts_[entry->contact_index];
-    if (contact.start >= end_time) break;
+  for (const IndexEntry& entry : find_upcoming_entries(index_, participant, time)) {
+    const Contact& contact = contacts_[entry.contact_index];
+    if (upcoming.size() >= limit || contact.start >= end_time) break;
     if (contact.end > time) upcoming.push_back(contact);
   }
   return upcoming;

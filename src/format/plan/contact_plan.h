@@ -61,26 +61,25 @@ class ContactPlan {
 
  private:
   struct IndexEntry {
-    std::uint32_t contact_index = 0;
+    std::uint32_t contact_index = 0;     // Of a row, or of the first row of a pass.
     std::uint32_t latest_end_index = 0;  // Of the contact that ends last among this and the earlier entries.
   };
+  using Index = std::map<NodeId, std::vector<IndexEntry>>;  // By participant, sorted by start.
 
-  struct PassIndexEntry {
-    std::uint32_t first_row_index = 0;
-    WallTime end;
-    WallTime latest_end;  // Among this and the earlier entries.
-  };
-
-  void index_passes();
+  Index create_index(
+      std::span<const IndexEntry> rows) const;  // The latest_end_index of each row covers only itself.
+  std::vector<IndexEntry> link_passes();
+  std::span<const IndexEntry> find_upcoming_entries(const Index& index, NodeId participant,
+                                                    WallTime time) const;
 
   std::uint64_t version_ = 0;
   std::vector<Contact> contacts_;
   RelayPlan relay_plan_;
   std::pair<WallTime, WallTime> span_{WallTime::max(), WallTime::min()};
   std::map<NodeId, std::vector<std::uint32_t>> crosslink_index_;
-  std::map<NodeId, std::vector<IndexEntry>> index_;           // By participant, sorted by start.
-  std::map<NodeId, std::vector<PassIndexEntry>> pass_index_;  // Likewise.
-  std::vector<std::uint32_t> next_row_indices_;               // For each row: the next row of its pass, or 0.
+  Index index_;
+  Index pass_index_;
+  std::vector<std::uint32_t> next_row_indices_;  // For each row: the next row of its pass, or 0.
 };
 
 using SharedPlan = std::shared_ptr<const ContactPlan>;

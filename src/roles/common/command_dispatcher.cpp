@@ -23,10 +23,7 @@ CommandDispatcher::CommandDispatcher(EventLoop& loop, PeerTable& peers, MessageR
       commands_(loop, {kMaximumCommandsPerMessage, kSendDelay, MailboxPoster::kRefreshInterval},
                 std::bind_front(&CommandDispatcher::send_commands, this)),
       verdicts_(loop, {kMaximumCommandsPerMessage, kSendDelay, kVerdictInterval},
-                std::bind_front(&CommandDispatcher::send_verdicts, this)) {
-  ledger_.subscribe({EntryEvent::kManifestChanged, EntryEvent::kRequestChanged},
-                    std::bind_front(&CommandDispatcher::update_command, this));
-}
+                std::bind_front(&CommandDispatcher::send_verdicts, this)) {}
 
 void CommandDispatcher::remove_commands(const CustodyEntry& entry) {
   for (Outbox<TransferId>* outbox : {&commands_, &verdicts_})

@@ -18,7 +18,7 @@ class CommandDispatcher {
                     const SourceTracker& sources, StatusPublisher& statuses, FailureLookup find_failure,
                     PrefixLookup find_prefix);
 
-  void update_command(const CustodyEntry& entry);  // Call it when the push has failed, or no longer has.
+  void update_command(const CustodyEntry& entry);  // Its request or its failure has changed.
   void remove_commands(const CustodyEntry& entry);
   void send_next_commands(NodeId orbital_node) { commands_.send_next_batch(orbital_node); }
   void set_wait_reason(const CustodyEntry& entry, const std::optional<Reason>& reason);

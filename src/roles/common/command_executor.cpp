@@ -11,8 +11,6 @@ CommandExecutor::CommandExecutor(Ledger& ledger, Catalog& catalog, StatusPublish
       statuses_(statuses),
       log_(log),
       abandon_predecessors_(std::move(abandon_predecessors)) {
-  ledger_.subscribe({EntryEvent::kCreated, EntryEvent::kManifestChanged},
-                    std::bind_front(&CommandExecutor::update_entry, this));
   statuses_.attribution_observers.add_observer(
       [this](TransferStatus& status) { status.abandoned_by = find_abandoning_token(status); });
 }

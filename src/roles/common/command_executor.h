@@ -24,9 +24,11 @@ class CommandExecutor {
   void handle_final_status(const TransferStatus& status);
   void erase_commands(const TransferId& id);  // The transfer is final.
 
+  void update_entry(CustodyEntry& entry);  // It applies the logged commands.
+
  private:
   std::string find_abandoning_token(const TransferStatus& status) const;  // Its name, or "".
-  void update_entry(CustodyEntry& entry);
+
   void update_priority(CustodyEntry& entry);
 
   void reply_to_command(const LoggedCommand& command, TransferStatus status, const StatusCallback& callback);

@@ -13,6 +13,8 @@ constexpr std::string_view kPlanRecord = "plan";
 constexpr ProblemKind kPlanFileInvalid{"plan_file_invalid", Severity::kWarning};
 constexpr ProblemKind kCrosslinkPlanInvalid{"crosslink_plan_invalid", Severity::kWarning};
 constexpr std::size_t kMaximumLocalRowCount = 16'384;
+constexpr std::size_t kLargePlanRowCount = 100'000;
+constexpr Duration kTrimDelay = 10s;  // The other nodes have requested their parts by then.
 constexpr Duration kLocalPlanUpdateInterval = 1min;
 constexpr Duration kLocalPlanHistory = 15min;  // Covers the pass that is under way.
 
@@ -64,6 +66,7 @@ void PlanKeeper::replace_plan(const PreparedPlan& prepared) {
                prepared.plan->get_contacts().size());
   put_node_record(context_.store, kPlanRecord, prepared.encoded_plan);
   context_.plan = prepared.plan;
+  if (context_.plan->get_contacts().size() >= kLargePlanRowCount) trim_timer_.arm_after(kTrimDelay);
   context_.problems.clear_problem(kPlanFileInvalid);
   if (context_.plan->get_relay_plan().is_loaded) context_.problems.clear_problem(kCrosslinkPlanInvalid);
   update_local_plan();

@@ -33,6 +33,7 @@ class PlanKeeper {
   NodeContext& context_;
   std::vector<Crosslink> file_crosslinks_;
   SharedPlan local_plan_;
+  Timer trim_timer_{context_.loop, [this] { context_.loop.release_freed_memory(); }};
   Timer local_plan_timer_{context_.loop, [this] { update_local_plan(); }};
 };
 

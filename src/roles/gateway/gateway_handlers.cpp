@@ -1,6 +1,7 @@
 // A gateway's handler for each message and event. Each calls its collaborators in the order that they need.
 // Those that concern only pushes are in gateway_pushes.cpp.
 #include "roles/gateway/gateway_role.h"
+#include "roles/station/push/survey_responder.h"
 
 namespace obt {
 
@@ -27,21 +28,48 @@ void GatewayRole::register_handlers() {
   rpc_.add_handler<ForwardedRequestList>(
       std::bind_front(&RequestForwarder::handle_request_list, &forwarder_));
 
-  agent_.ledger.subscribe(kSendEvents, bind(&GatewayRole::offer_to_owner));
-  agent_.signals.query_observers.add_observer(bind(&GatewayRole::handle_custody_query));
-  agent_.claims.signal_observers.add_observer(bind(&GatewayRole::handle_custody_signal));
-  agent_.peers.contact_observers.add_observer(bind(&GatewayRole::handle_contact_change));
-  agent_.peers.status_observers.add_observer(
-      std::bind_front(&DecommissionList::handle_peer_status, &decommissions_));
-  agent_.peers.ownership_observers.add_observer(bind(&GatewayRole::handle_ownership_change));
-  agent_.peers.pause_observers.add_observer([this] { owner_scan_.start(); });
+  serve_survey_queries(agent_.context, router, agent_.ledger);
+
+  agent_.context.listener = this;
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
-  pulls_.log_end_observers.add_observer(bind(&GatewayRole::handle_pull_log_end));
   statuses_.update_observers.add_observer(std::bind_front(&ChainService::handle_status, &chains_));
+  statuses_.final_observers.add_observer(bind(&GatewayRole::handle_final_status));
+  statuses_.issue_receipt = bind(&GatewayRole::issue_receipt);
+}
+
+void GatewayRole::handle_entry_events(CustodyEntry& entry, const EntryEvents& events) {
+  using enum EntryEvent;
+  // A step may release the entry.
+  const auto is_due = [&, id = entry.id, address = &entry](EntryEvents triggers) {
+    return events.intersects(triggers) && agent_.ledger.find_entry(id) == address;
+  };
+  constexpr EntryEvents kRequestEvents{kManifestChanged, kRequestChanged};
+  constexpr EntryEvents kPushEvents = kRequestEvents | EntryEvents{kCreated, kRangesStored, kRangesDropped};
+  if (is_due({kManifestChanged})) shards_.handle_manifest_change(entry);
+  if (is_due(kRequestEvents)) pulls_.update_pull(entry);
+  if (is_due(kRequestEvents)) provisional_pulls_.update_pull(entry);
+  if (is_due({kCreated, kManifestChanged})) executor_.update_entry(entry);
+  if (is_due(kRequestEvents)) commands_.update_command(entry);
+  if (is_due(kSendEvents)) offer_to_owner(entry);
+  if (is_due(kHoldingEvents | EntryEvents{kCreated})) failures_.evaluate_entry(entry);
+  if (is_due(kPushEvents)) publication_.handle_entry_change(entry);
+  if (is_due(kPushEvents)) space_.update_push(entry);
+}
+
+void GatewayRole::handle_entry_release(const CustodyEntry& entry) {
+  shards_.remove_entry(entry);
+  pulls_.remove_entry(entry);
+  failures_.remove_entry(entry);
+  space_.remove_push(entry);
+  chains_.remove_entry(entry);
+  bases_.remove_entry(entry);
+  commands_.remove_commands(entry);
 }
 
 void GatewayRole::handle_node_report(const MessageOrigin& origin, const NodeReport& report) {
-  if (!sources_.apply_report(origin, report)) return;
+  const bool is_in_contact = sources_.apply_report(origin, report);
+  if (sources_.find_summary(report.summary.node) != nullptr) new_disk_.handle_node_heard(report.summary.node);
+  if (!is_in_contact) return;
   const NodeId node = origin.node;
   commands_.send_next_commands(node);
 
@@ -66,6 +94,7 @@ void GatewayRole::handle_refusals(const MessageOrigin& origin, const StatusList&
 }
 
 void GatewayRole::handle_contact_change(NodeId peer, ContactState state) {
+  eta_corrector_.handle_contact_change();
   if (state == ContactState::kOpen) decommissions_.handle_node_heard(peer);
   failures_.handle_contact_change();
   survey_.handle_contact_change(peer);

@@ -1,38 +1,15 @@
 // GatewayRole's handlers for the events of a push. One that meets no fault takes this path:
 //
-// 1. Its fragments are stored: handle_entry_change(), then PublicationDriver::submit_to_publisher().
+// 1. Its fragments are stored: handle_entry_events(), then PublicationDriver::submit_to_publisher().
 // 2. StreamPublisher::advance_staging() starts a StagingTask, which decodes, verifies and writes its parts.
-// 3. NodePublisher::update_node() passes the staged files to PublicationLog::append_batch(), which creates
-// the
-//    intent, exposes them and creates the commit.
+// 3. NodePublisher::update_node() passes the staged files to PublicationLog::append_batch(), which
+//    creates the intent, exposes them and creates the commit.
 // 4. PublicationDriver::handle_outcome() stores the final status, and calls handle_push_outcome().
 // 5. It then calls release_push(), which sends the final notices and leads to handle_entry_release(). For
 //    another gateway's commit, ReleaseGate first reads the store.
 #include "roles/gateway/gateway_role.h"
-#include "roles/station/push/survey_responder.h"
 
 namespace obt {
-
-void GatewayRole::connect_pushes() {
-  using enum EntryEvent;
-  agent_.ledger.subscribe(kHoldingEvents | EntryEvents{kCreated},
-                          std::bind_front(&FailureDetector::evaluate_entry, &failures_));
-  agent_.ledger.subscribe({kCreated, kManifestChanged, kRangesStored, kRangesDropped, kRequestChanged},
-                          std::bind_front(&GatewayRole::handle_entry_change, this));
-  agent_.ledger.release_observers.add_observer(std::bind_front(&GatewayRole::handle_entry_release, this));
-  agent_.receiver.invalid_signature_observers.add_observer(
-      std::bind_front(&GatewayRole::handle_invalid_signature, this));
-  agent_.peers.disk_failure_observers.add_observer([this](NodeId) { failures_.evaluate_all_entries(); });
-  statuses_.final_observers.add_observer(std::bind_front(&GatewayRole::handle_final_status, this));
-  statuses_.issue_receipt = std::bind_front(&GatewayRole::issue_receipt, this);
-  serve_survey_queries(agent_.context, agent_.router, agent_.ledger);
-}
-
-void GatewayRole::handle_entry_change(CustodyEntry& entry) {
-  const TransferId id = entry.id;
-  publication_.handle_entry_change(entry);  // It may release the entry.
-  if (CustodyEntry* remaining = agent_.ledger.find_entry(id)) space_.update_push(*remaining);
-}
 
 void GatewayRole::handle_source_knowledge(CustodyEntry& entry) {
   failures_.evaluate_entry(entry);
@@ -92,14 +69,6 @@ std::optional<Receipt> GatewayRole::issue_receipt(const TransferStatus& status) 
   return archive_monitor_.get_receipt(status.direction == Direction::kPull && agent_.context.is_orbital(node)
                                           ? pulls_.get_log_key(node)
                                           : format_log_key(status.direction, agent_.context.get_name(node)));
-}
-
-void GatewayRole::handle_entry_release(const CustodyEntry& entry) {
-  failures_.remove_entry(entry);
-  space_.remove_push(entry);
-  chains_.remove_entry(entry);
-  bases_.remove_entry(entry);
-  commands_.remove_commands(entry);
 }
 
 }  // namespace obt

@@ -11,11 +11,13 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       storage_monitor_(services.storage_monitor),
       archive_monitor_(*services.archive_monitor),
       encoder_(agent_.context.loop, *archive.get_object_store(), services.encoder_thread_count),
-      payloads_(agent_.context, agent_.peers, agent_.ledger, catalog_, archive.get_object_store(), encoder_),
+      payloads_(agent_.context, agent_.peers, agent_.ledger, catalog_, archive.get_object_store(), encoder_,
+                std::bind_front(&ShardServer::start_lookup, &shards_)),
       sources_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, catalog_,
                services.passes, std::bind_front(&GatewayRole::handle_source_knowledge, this)),
-      shards_(agent_.context, agent_.ledger, replies_, archive, catalog_, payloads_,
-              sources_.get_summaries()),
+      shards_(agent_.context, agent_.ledger, replies_, archive, catalog_, payloads_, sources_.get_summaries(),
+              {std::bind_front(&PullSource::handle_availability_change, &pulls_),
+               std::bind_front(&PullSource::finalize_content, &pulls_)}),
       command_log_(agent_.context.loop, agent_.context.random, agent_.context.problems, agent_.context.store,
                    *archive.get_object_store(), *this),
       decommissions_(agent_.context, agent_.peers, agent_.router, command_log_, *archive.get_object_store(),
@@ -50,12 +52,14 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       spill_cleaner_(agent_.context, agent_.peers, fleet_, catalog_, archive.get_object_store(),
                      publication_.get_release_gate(),
                      std::bind_front(&GatewayRole::is_catalog_current, this)),
-      pulls_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
-             sources_, shards_, command_log_,
-             [this](NodeId node, const BootId& boot_id) {
-               return chains_.is_history_known(node, boot_id) ? std::nullopt
-                                                              : std::optional(chains_.explain_wait(node));
-             }),
+      pulls_(
+          agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
+          sources_, shards_, command_log_,
+          [this](NodeId node, const BootId& boot_id) {
+            return chains_.is_history_known(node, boot_id) ? std::nullopt
+                                                           : std::optional(chains_.explain_wait(node));
+          },
+          std::bind_front(&GatewayRole::handle_pull_log_end, this)),
       standbys_(agent_.context, agent_.peers, catalog_, archive.get_object_store(), *this,
                 std::bind_front(&GatewayRole::is_catalog_current, this)),
       recompressor_(agent_.context, agent_.peers, *archive.get_object_store(),
@@ -68,7 +72,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
                  archive.get_object_store(), publication_, pulls_) {
   record_deferred_deletions(agent_.context.store, *archive.get_object_store());
   register_handlers();
-  connect_pushes();
+
   command_review_timer_.arm_after(1min);
 }
 

@@ -33,7 +33,10 @@
 
 namespace obt {
 
-class GatewayRole final : public TransferEndpoint, private PublicationListener, private CommandListener {
+class GatewayRole final : public TransferEndpoint,
+                          private CustodyListener,
+                          private PublicationListener,
+                          private CommandListener {
  public:
   GatewayRole(const RoleServices& services, Archive& archive);
 
@@ -112,13 +115,20 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
   void handle_node_report(const MessageOrigin& origin, const NodeReport& report);
   void handle_demand(const MessageOrigin& origin, const Demand& demand);
   void handle_refusals(const MessageOrigin& origin, const StatusList& list);
-  void handle_contact_change(NodeId peer, ContactState state);
-  void handle_ownership_change();
+  void handle_contact_change(NodeId peer, ContactState state) override;
+  void handle_ownership_change() override;
   void handle_new_epoch() override;
   void handle_announced_epoch(NodeId gateway, std::uint64_t epoch, bool has_recovered) override;
-  void handle_custody_query(NodeId peer, const CustodyQuery& query);
-  void handle_custody_signal(NodeId peer, const CustodySignal& signal);
+  void handle_custody_query(NodeId peer, const CustodyQuery& query) override;
+  void handle_custody_signal(NodeId peer, const CustodySignal& signal) override;
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
+  void handle_entry_events(CustodyEntry& entry, const EntryEvents& events) override;
+  void handle_entry_release(const CustodyEntry& entry) override;
+  void handle_peer_status(NodeId peer, const PeerStatus& status) override {
+    decommissions_.handle_peer_status(peer, status);
+  }
+  void handle_pause_change() override { owner_scan_.start(); }
+  void handle_disk_failure_change() override { failures_.evaluate_all_entries(); }
   void handle_decommission_change();
   void handle_store_obstacle() override;
   void handle_predecessor_abandonment(CustodyEntry& entry);
@@ -132,10 +142,9 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
   void handle_command_log_end() override;
 
   // In gateway_pushes.cpp, in the order of a push's life.
-  void connect_pushes();
-  void handle_entry_change(CustodyEntry& entry);
+
   void handle_source_knowledge(CustodyEntry& entry);
-  void handle_invalid_signature(NodeId custodian, CustodyEntry& entry);
+  void handle_invalid_signature(NodeId custodian, CustodyEntry& entry) override;
   void handle_failure_change(CustodyEntry& entry);
   void handle_chain_decisions(NodeId orbital_node) override { chains_.handle_chain_decisions(orbital_node); }
   void handle_stream_obstacle(const CustodyEntry& entry, ObstacleKind kind) override {
@@ -151,7 +160,6 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
   void handle_final_status(const TransferStatus& status);
   void handle_push_outcome(const PublicationOutcome& outcome) override;
   std::optional<Receipt> issue_receipt(const TransferStatus& status);
-  void handle_entry_release(const CustodyEntry& entry);
 
   // In gateway_status.cpp.
   void describe_transfer(const CustodyEntry& entry, TransferStatus& status) const;
@@ -220,7 +228,7 @@ class GatewayRole final : public TransferEndpoint, private PublicationListener, 
   ShardListServer shard_list_server_{agent_.context, agent_.router, shards_.get_object_store()};
   ShardIndexer shard_indexer_{agent_.context, shards_.get_object_store(),
                               std::bind_front(&GatewayRole::is_catalog_current, this)};
-  NewDiskRecord new_disk_{agent_.context, sources_};
+  NewDiskRecord new_disk_{agent_.context};
   PullUsageSurvey pull_usage_{agent_.context, agent_.ledger, catalog_, new_disk_, shards_, pulls_, fleet_};
   ShardCollector shard_collector_{agent_.context,
                                   agent_.peers,

@@ -2,6 +2,7 @@
 #include "custody/messaging/gateway_assignment.h"
 #include "programs/lab/simulated_fleet.h"
 #include "roles/gateway/fleet/fleet_reader.h"
+#include "roles/gateway/pull/pull_snapshot.h"
 
 namespace obt {
 namespace {
@@ -56,6 +57,47 @@ struct SimulatedPartitionTest : SimulatedFleet {
 
 INSTANTIATE_TEST_SUITE_P(, SimulatedPartitionTest, testing::Values(LinkProtocol::kCompact),
                          [](const auto& test_info) { return std::string(to_string(test_info.param)); });
+
+TEST(PullSnapshotTest, KeepsOnlyWhatIsPending) {
+  const auto create_ticket = [](std::uint64_t number) {
+    return IssuedTicket{.request = {.id = {1, number}}, .number = number};
+  };
+  DataSet data_set{.request = {.id = {2, 0}}};
+  data_set.indices.add_range({0, 10});
+  PullSnapshot snapshot;
+  snapshot.add_records({{.tickets = {create_ticket(1), create_ticket(2)},
+                         .last_requests = {{"a", {1, 1}}, {"b", {1, 2}}},
+                         .data_sets = {data_set}}});
+  snapshot.add_records(
+      {{.outcomes = {{create_ticket(2).request}}, .data_set_ends = {{data_set.request.id, 4}}}});
+  EXPECT_EQ(snapshot.last_ticket_number, 2);
+  ASSERT_EQ(snapshot.records.size(), 2);
+  EXPECT_THAT(snapshot.records.front().tickets, ElementsAre(testing::Field(&IssuedTicket::number, 1)));
+  EXPECT_EQ(snapshot.records.back().last_requests.size(), 2);
+  EXPECT_EQ(snapshot.records.back().data_sets.at(0).indices.count_bytes(), 6);
+}
+
+TEST_P(SimulatedPartitionTest, NewOwnerStartsFromTheSnapshotAndReadsTheHistoryAfterwards) {
+  constexpr std::size_t kPullCount = 450;
+  add_pass(kStation, 1s, 55s);
+  add_pass(kStation, 70s, 100s);
+  for (std::size_t index = 0; index < kPullCount; ++index) add_pull(2s + index * 110ms, third_gateway, 100);
+  add_pull(57s, third_gateway);
+  add_pull(68s, third_gateway);
+  scenario.events = {{60s, EventAction::kWipe, owner, 1s}, {60s, EventAction::kWipe, standby, 1s}};
+  expect_local_count(69s, owner, kPullCount + 2);
+  bool has_snapshot = false;
+  options.inspect_nodes = [&, run_actions = options.inspect_nodes](const SimulationContext& context,
+                                                                   SimulatedNodes& nodes) {
+    run_actions(context, nodes);
+    if (context.get_time() != 59s) return;
+    nodes.at(owner).get_store_disk().visit_files(
+        Path(context.cluster.archive.store) / kPullSnapshotsKey,
+        [&](const Path&, const SparseBytes&) { has_snapshot = true; });
+  };
+  expect_all_visible();
+  EXPECT_TRUE(has_snapshot);
+}
 
 TEST_P(SimulatedPartitionTest, OnlyTheOwnerAndItsStandbyHoldAPull) {
   add_pull(3s, last_gateway);

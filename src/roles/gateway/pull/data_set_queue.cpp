@@ -24,6 +24,12 @@ std::string format_data_sets_record(NodeId orbital_node) { return fmt::format("d
 
 }  // namespace
 
+void remove_indices_below(DataSet& data_set, std::uint64_t end) {
+  data_set.indices.remove_range({0, end});
+  data_set.replacement_keys.erase(data_set.replacement_keys.begin(),
+                                  data_set.replacement_keys.lower_bound(end));
+}
+
 void DataSetQueue::restore_state() {
   for (auto& [data_set, epoch] :
        read_node_record<std::vector<StoredDataSet>>(local_store_, format_data_sets_record(orbital_node_)))
@@ -70,9 +76,7 @@ void DataSetQueue::apply_record(const PullRecord& record, std::uint64_t epoch) {
     const auto entry = find_entry(id);
     if (entry == entries_.end()) continue;
     DataSet data_set = *entry->data_set;
-    data_set.indices.remove_range({0, end});
-    data_set.replacement_keys.erase(data_set.replacement_keys.begin(),
-                                    data_set.replacement_keys.lower_bound(end));
+    remove_indices_below(data_set, end);
     set_data_set(*entry, std::move(data_set));
   }
   std::erase_if(entries_, [](const Entry& entry) { return entry.data_set->indices.empty(); });

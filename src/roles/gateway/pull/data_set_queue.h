@@ -6,6 +6,8 @@
 
 namespace obt {
 
+void remove_indices_below(DataSet& data_set, std::uint64_t end);
+
 class DataSetQueue {
  public:
   // The shards at `indices` get their tickets in the next record.

@@ -132,7 +132,7 @@ bool GroundRequests::answer_logged_request(const Request& request) {
 }
 
 std::vector<IssuedTicket> GroundRequests::propose_tickets(
-    std::size_t limit, const PullFinder& find_unticketed_pull,
+    std::size_t limit, bool are_keys_known, const PullFinder& find_unticketed_pull,
     std::vector<std::shared_ptr<DataSetRequest>>& data_sets) {
   const bool was_appending = proposal_state_.exchange(ProposalState::kOpen) == ProposalState::kAppending;
   for (Request& request : requests_) {
@@ -183,6 +183,7 @@ std::vector<IssuedTicket> GroundRequests::propose_tickets(
                       !request->awaits_resolution() && !repeats_proposed_request;
     // The keys of a data set are resolved against the log alone, so it shares no record with other requests.
     is_open->second &= data_sets.empty() && (!request->data_set || tickets.empty());
+    is_open->second &= are_keys_known || request->submission.idempotency_key.empty();
     request->is_proposed = is_open->second;
     if (request->is_proposed && request->data_set) {
       data_sets.push_back(request->data_set);

@@ -54,8 +54,9 @@ class GroundRequests {
   // recover_keys() has completed the catalog.
   void resolve_keys(std::size_t limit, const GroundDestination& destination, const BlockingJob& recover_keys);
   // The oldest requests, without numbers. It answers those that repeat a pull, and holds back those that
-  // would overtake one. Data sets go to `data_sets` instead.
-  std::vector<IssuedTicket> propose_tickets(std::size_t limit, const PullFinder& find_unticketed_pull,
+  // would overtake one. Data sets go to `data_sets` instead. Requests with keys wait unless are_keys_known.
+  std::vector<IssuedTicket> propose_tickets(std::size_t limit, bool are_keys_known,
+                                            const PullFinder& find_unticketed_pull,
                                             std::vector<std::shared_ptr<DataSetRequest>>& data_sets);
   // Call it on the worker thread, just before the append. Throws if a proposed request has been refused
   // since.

@@ -2,13 +2,15 @@
 // that disk's loss, so those nodes may have pulls that no ground node knows.
 #pragma once
 
-#include "archive/status/source_tracker.h"
+#include "custody/messaging/node_context.h"
 
 namespace obt {
 
 class NewDiskRecord {
  public:
-  NewDiskRecord(NodeContext& context, SourceTracker& sources);
+  explicit NewDiskRecord(NodeContext& context);
+
+  void handle_node_heard(NodeId orbital_node);
 
   WallTime get_creation_time() const { return state_.creation_time; }
   // kNoNode if each of `nodes` has been heard or decommissioned.

@@ -16,18 +16,17 @@ constexpr SendRank kAbandonmentRank{INT64_MIN};
 }  // namespace
 
 OfferSender::OfferSender(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                         Describer describer, NodePredicate may_offer)
+                         Describer describer, NodePredicate may_offer, SendHandler handle_send)
     : context_(context),
       peers_(peers),
       router_(router),
       ledger_(ledger),
       describer_(std::move(describer)),
       may_offer_(std::move(may_offer)),
+      handle_send_(std::move(handle_send)),
       refresh_timer_(context.loop, [this] {
         for (const auto& [orbital_node, offers] : nodes_) schedule_offers(orbital_node);
-      }) {
-  ledger_.release_observers.add_observer(std::bind_front(&OfferSender::remove_offer, this));
-}
+      }) {}
 
 void OfferSender::add_offer(const CustodyEntry& entry, std::uint64_t ticket_number) {
   const std::int64_t priority = entry.requested_priority.value_or(entry.manifest->priority);
@@ -117,7 +116,7 @@ void OfferSender::send_to_contact(NodeId orbital_node, NodeOffers& offers) {
   }
   if (list.offers.empty()) return;
   router_.send_message(orbital_node, list);
-  sent_observers.notify_observers(orbital_node, list);
+  handle_send_(orbital_node, list);
 }
 
 // With the offers and their data at the station, the next pass needs no gateway.

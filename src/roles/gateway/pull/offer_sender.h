@@ -13,18 +13,18 @@ class OfferSender {
   using Describer = std::function<PullOffer(const CustodyEntry&)>;
   using NodePredicate = std::function<bool(NodeId orbital_node)>;
 
-  OfferSender(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-              Describer describer, NodePredicate may_offer);
+  using SendHandler = std::function<void(NodeId, const PullOfferList&)>;  // They went to a node in contact.
 
-  // The pull is offered until remove_offer() or its release: abandonments and higher priorities first, then
+  OfferSender(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+              Describer describer, NodePredicate may_offer, SendHandler handle_send);
+
+  // The pull is offered until remove_offer(): abandonments and higher priorities first, then
   // by deadline and by ticket. A pull takes the rank of its successors.
   void add_offer(const CustodyEntry& entry, std::uint64_t ticket_number);
   void remove_offer(const CustodyEntry& entry);
   // Offers a pull that the node knows once, if the node is in contact and the uplink's share allows it.
   void send_update(const CustodyEntry& entry);
   void schedule_offers(NodeId orbital_node);
-
-  ObserverList<NodeId, const PullOfferList&> sent_observers;  // Offers went to a node in contact.
 
  private:
   using OfferKey = std::tuple<SendRank, std::uint64_t, TransferId>;  // With the ticket number.
@@ -50,6 +50,7 @@ class OfferSender {
   Ledger& ledger_;
   Describer describer_;
   NodePredicate may_offer_;
+  SendHandler handle_send_;
   MailboxPoster poster_{peers_, router_};
   std::map<NodeId, NodeOffers> nodes_;
   std::unordered_map<TransferId, OfferKey> keys_;

@@ -127,8 +127,7 @@ void PayloadPlanner::start_encoding(const CustodyEntry& entry) {
       const CustodyEntry* encoded_entry = ledger_.find_entry(id);
       if (encoded_entry == nullptr || progress_.get(id).task_count == 0) return;
       if (error) ++plans_.edit(*encoded_entry).failure_count;
-      if (--progress_.edit(*encoded_entry).task_count == 0)
-        encoding_observers.notify_observers(*encoded_entry);
+      if (--progress_.edit(*encoded_entry).task_count == 0) handle_encoding_end_(*encoded_entry);
     });
   }
 }

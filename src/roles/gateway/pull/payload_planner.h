@@ -19,14 +19,17 @@ struct PlannedPull {
 
 class PayloadPlanner {
  public:
+  // handle_encoding_end runs when the encoding tasks of a pull have ended.
   PayloadPlanner(const NodeContext& context, const PeerTable& peers, Ledger& ledger, Catalog& catalog,
-                 std::shared_ptr<ObjectStore> store, EncodingQueue& encoder)
+                 std::shared_ptr<ObjectStore> store, EncodingQueue& encoder,
+                 std::function<void(const CustodyEntry&)> handle_encoding_end)
       : context_(context),
         peers_(peers),
         ledger_(ledger),
         catalog_(catalog),
         store_(std::move(store)),
-        encoder_(encoder) {}
+        encoder_(encoder),
+        handle_encoding_end_(std::move(handle_encoding_end)) {}
 
   // These two block, and are thread-safe.
   // Sets the payload_plan of a ticket with newly found content.
@@ -40,8 +43,6 @@ class PayloadPlanner {
   void start_encoding(const CustodyEntry& entry);
   // Returns whether the pull's lost payload is being encoded again.
   bool repair_payload(const CustodyEntry& entry);
-
-  ObserverList<const CustodyEntry&> encoding_observers;  // The pull's encoding tasks have ended.
 
  private:
   struct Progress {
@@ -59,6 +60,7 @@ class PayloadPlanner {
   Catalog& catalog_;
   const std::shared_ptr<ObjectStore> store_;
   EncodingQueue& encoder_;
+  const std::function<void(const CustodyEntry&)> handle_encoding_end_;
   StoredEntryTable<PlannedPull> plans_{ledger_, RecordSection::kPayloadPlan};
   EntryTable<Progress> progress_{ledger_};
 };

@@ -41,13 +41,13 @@ ProvisionalPulls::ProvisionalPulls(NodeContext& context, Ledger& ledger, const S
       sources_(sources),
       shards_(shards),
       recompressor_(recompressor),
-      finalize_content_(std::move(finalize_content)) {
-  ledger_.subscribe({EntryEvent::kManifestChanged, EntryEvent::kRequestChanged}, [this](CustodyEntry& entry) {
-    if (!shards_.is_provisional(entry.id)) return;
-    if (!ticket_times_.contains(entry.id)) ticket_times_.edit(entry) = context_.get_time();
-    orbital_nodes_.insert(entry.orbital_node);
-    review_timer_.arm_at(std::max(earliest_review_time_, context_.get_time()));
-  });
+      finalize_content_(std::move(finalize_content)) {}
+
+void ProvisionalPulls::update_pull(CustodyEntry& entry) {
+  if (!shards_.is_provisional(entry.id)) return;
+  if (!ticket_times_.contains(entry.id)) ticket_times_.edit(entry) = context_.get_time();
+  orbital_nodes_.insert(entry.orbital_node);
+  review_timer_.arm_at(std::max(earliest_review_time_, context_.get_time()));
 }
 
 void ProvisionalPulls::review_pulls() {

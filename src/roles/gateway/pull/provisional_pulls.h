@@ -15,6 +15,8 @@ class ProvisionalPulls {
                    const ShardServer& shards, ShardRecompressor& recompressor,
                    Ledger::EntryHandler finalize_content);
 
+  void update_pull(CustodyEntry& entry);
+
  private:
   using DueTimes = std::map<RecompressionJob, WallTime>;
 

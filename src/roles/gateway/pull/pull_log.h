@@ -7,6 +7,8 @@
 
 namespace obt {
 
+inline constexpr int kTicketEpochShift = 40;  // The upper bits of a ticket number are its epoch.
+
 // Which payloads the archive encodes before it replies to a pull.
 struct PayloadPlan {
   std::optional<HeldBase> base;

@@ -30,7 +30,7 @@ PullSource::NodePulls::NodePulls(PullSource& source, NodeId orbital_node)
 PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                        ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog,
                        const SourceTracker& sources, ShardServer& shards, const CommandLog& commands,
-                       HistoryGate history_gate)
+                       HistoryGate history_gate, LogEndHandler handle_log_end)
     : context_(context),
       peers_(peers),
       router_(router),
@@ -41,20 +41,20 @@ PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& ro
       sources_(sources),
       shards_(shards),
       commands_(commands),
-      history_gate_(std::move(history_gate)) {
+      history_gate_(std::move(history_gate)),
+      handle_log_end_(std::move(handle_log_end)) {
   restore_state();
-  ledger_.subscribe({EntryEvent::kManifestChanged, EntryEvent::kRequestChanged},
-                    std::bind_front(&PullSource::update_pull, this));
-  shards_.availability_observers.add_observer([this](const CustodyEntry& entry) {
-    statuses_.schedule_update(entry.id);
-    if (entry.manifest->signer != entry.orbital_node) bookings_.request_estimate(entry.orbital_node);
-    offers_.send_update(entry);
-  });
-  shards_.discovery_observers.add_observer([this](const CustodyEntry& entry) {
-    if (context_.is_orbital(entry.orbital_node)) finalize_content(entry);
-  });
-  offers_.sent_observers.add_observer(std::bind_front(&PullSource::confirm_offers, this));
   review_timer_.arm_after(kNodeReviewInterval);
+}
+
+void PullSource::handle_availability_change(const CustodyEntry& entry) {
+  statuses_.schedule_update(entry.id);
+  if (entry.manifest->signer != entry.orbital_node) bookings_.request_estimate(entry.orbital_node);
+  offers_.send_update(entry);
+}
+
+void PullSource::finalize_content(const CustodyEntry& entry) {
+  if (context_.is_orbital(entry.orbital_node)) get_node(entry.orbital_node).issuer.finalize_content(entry.id);
 }
 
 PullSource::NodePulls& PullSource::get_node(NodeId orbital_node) {
@@ -261,7 +261,7 @@ void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
   node.awaits_report = false;
   replacer_.handle_report(orbital_node);
   // The search is repeated after the history wait, because a silent node may have held outcomes.
-  if (follower.is_at_end())
+  if (follower.is_at_end() && node.issuer.has_history())
     node.loss_detector.check_inbox({boot_id, !history_gate_(orbital_node, boot_id)},
                                    follower.get_position().next_index, node.issuer.get_last_number());
   // Another follower may append without a notice to this gateway.
@@ -429,6 +429,10 @@ bool PullSource::has_read_log(NodeId orbital_node) const {
   return is_loaded(orbital_node) && nodes_.at(orbital_node).issuer.get_follower().has_reached_end();
 }
 
+bool PullSource::has_history(NodeId orbital_node) const {
+  return has_read_log(orbital_node) && nodes_.at(orbital_node).issuer.has_history();
+}
+
 std::string PullSource::get_log_key(NodeId orbital_node) const {
   return is_loaded(orbital_node) ? nodes_.at(orbital_node).issuer.get_follower().get_log().get_key()
                                  : format_log_key(Direction::kPull, context_.get_name(orbital_node));
@@ -481,7 +485,7 @@ void PullSource::handle_ticket(CustodyEntry& entry) {
   update_offer(entry);
 }
 
-void PullSource::handle_outcome(const PullOutcome& outcome) {
+void PullSource::handle_outcome(const PullOutcome& outcome, const std::string& idempotency_key) {
   const Manifest& request = outcome.request;
   if (request.state == TransferState::kVisible)
     get_node(request.orbital_node)
@@ -492,6 +496,7 @@ void PullSource::handle_outcome(const PullOutcome& outcome) {
     get_node(request.orbital_node)
         .issuer.add_outcome(request, known->state, known->sequence, *known->final_time);
   TransferStatus status = describe_manifest(request);
+  status.idempotency_key = idempotency_key;
   if (const std::optional<TransferStatus> known = catalog_.find_status(request.id);
       known && overrides_outcome(request.state, known->state) && !outcome.refusal_reason) {
     status.idempotency_key = known->idempotency_key;
@@ -573,7 +578,7 @@ void PullSource::announce_log_end(LogEnd log) {
 
 void PullSource::handle_log_end(NodeId orbital_node) {
   offers_.schedule_offers(orbital_node);
-  log_end_observers.notify_observers(orbital_node);
+  handle_log_end_(orbital_node);
 }
 
 void PullSource::update_offer(const CustodyEntry& entry) {

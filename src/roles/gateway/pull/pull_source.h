@@ -19,10 +19,12 @@ class PullSource final : private TicketListener {
  public:
   // Returns what the node's new requests wait for, while ground nodes may hold requests of a lost disk.
   using HistoryGate = std::function<std::optional<Reason>(NodeId orbital_node, const BootId& boot_id)>;
+  using LogEndHandler = std::function<void(NodeId orbital_node)>;  // may_serve_pulls() has become true.
 
   PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
              ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog, const SourceTracker& sources,
-             ShardServer& shards, const CommandLog& commands, HistoryGate history_gate);
+             ShardServer& shards, const CommandLog& commands, HistoryGate history_gate,
+             LogEndHandler handle_log_end);
 
   void submit_ground_request(GroundRequest request);  // Throws Error.
   // Lists a refusal at once, and logs it. `refusal` may come from another node.
@@ -49,9 +51,9 @@ class PullSource final : private TicketListener {
   // These two ignore a log that this gateway need not follow.
   void read_up_to(NodeId orbital_node, const Receipt& end);
   void apply_record(const LogEnd& log);
-  void finalize_content(const CustodyEntry& entry) {
-    get_node(entry.orbital_node).issuer.finalize_content(entry.id);
-  }
+  void finalize_content(const CustodyEntry& entry);
+  void handle_availability_change(const CustodyEntry& entry);
+  void remove_entry(const CustodyEntry& entry) { offers_.remove_offer(entry); }
   void handle_inbox_check(const MessageOrigin& origin, const InboxCheck& answer);
   void handle_stalled_pulls(const MessageOrigin& origin, const StalledPullList& list);
   void handle_demand(const Demand& demand);
@@ -63,14 +65,12 @@ class PullSource final : private TicketListener {
   std::vector<NodeId> list_loaded_nodes() const;
   bool has_read_logs() const;  // Those that it loaded at start-up.
   bool has_read_log(NodeId orbital_node) const;
-  bool has_history(NodeId orbital_node) const { return has_read_log(orbital_node); }
+  bool has_history(NodeId orbital_node) const;  // Also the records that its snapshot replaces.
   std::string get_log_key(NodeId orbital_node) const;
   // Of the next record to apply, by the key of each log that has been read.
   std::map<std::string, LogPosition> get_log_positions(bool is_owned_only = false) const;
   // False while unread records may hold outcomes or abandonments of the known tickets.
   bool may_serve_pulls(NodeId orbital_node) const;
-
-  ObserverList<NodeId> log_end_observers;  // may_serve_pulls() has become true.
 
  private:
   struct NodePulls {
@@ -92,7 +92,7 @@ class PullSource final : private TicketListener {
     return peers_.select_gateway(orbital_node) == context_.self;
   }
   void handle_ticket(CustodyEntry& entry) override;
-  void handle_outcome(const PullOutcome& outcome) override;
+  void handle_outcome(const PullOutcome& outcome, const std::string& idempotency_key) override;
   void handle_refusal(const TransferStatus& refusal) override;
   void handle_presence_change(const TransferId& id, InboxSequence sequence) override;
   void handle_log_advance(NodeId orbital_node, bool is_own_record) override;
@@ -130,12 +130,14 @@ class PullSource final : private TicketListener {
   ShardServer& shards_;
   const CommandLog& commands_;
   HistoryGate history_gate_;
+  LogEndHandler handle_log_end_;
   OfferSender offers_{context_,
                       peers_,
                       router_,
                       ledger_,
                       std::bind_front(&PullSource::describe_offer, this),
-                      std::bind_front(&PullSource::may_serve_pulls, this)};
+                      std::bind_front(&PullSource::may_serve_pulls, this),
+                      std::bind_front(&PullSource::confirm_offers, this)};
   PayloadReplacer replacer_{context_, ledger_, sources_, shards_, [this](CustodyEntry& entry) {
                               statuses_.schedule_update(entry.id);
                               offers_.send_update(entry);

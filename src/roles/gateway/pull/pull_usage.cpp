@@ -66,7 +66,7 @@ void PullUsageSurvey::handle_query(const PullUsageQuery& query,
   std::vector<std::string> node_names;
   for (const NodeId node : query.assignment.nodes) {
     node_names.push_back(context_.get_name(node));
-    if (pulls_.has_read_log(node)) continue;
+    if (pulls_.has_history(node)) continue;
     return send_reply({{},
                        Error(ErrorCode::kUnavailable, "{} is still reading the pull log of {}",
                              context_.get_name(context_.self), node_names.back())});

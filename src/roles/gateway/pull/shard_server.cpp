@@ -45,23 +45,22 @@ std::optional<PlannedPull> find_planned_pull(const IssuedTicket& ticket) {
 }  // namespace
 
 ShardServer::ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive,
-                         Catalog& catalog, PayloadPlanner& payloads, const SummaryTable& summaries)
+                         Catalog& catalog, PayloadPlanner& payloads, const SummaryTable& summaries,
+                         Handlers handlers)
     : context_(context),
       ledger_(ledger),
       replies_(replies),
       archive_(archive),
       catalog_(catalog),
       payloads_(payloads),
-      summaries_(summaries) {
-  ledger_.subscribe({EntryEvent::kManifestChanged},
-                    std::bind_front(&ShardServer::handle_manifest_change, this));
-  payloads_.encoding_observers.add_observer(std::bind_front(&ShardServer::start_lookup, this));
-  ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
-    unavailable_ids_.erase(entry.id);
-    record_store_result(entry, std::nullopt);
-    if (entry.direction == Direction::kPull && entry.manifest && parse_restore_request(entry.manifest->name))
-      claim_collection_.schedule_attempt(kClaimCollectionDelay);
-  });
+      summaries_(summaries),
+      handlers_(std::move(handlers)) {}
+
+void ShardServer::remove_entry(const CustodyEntry& entry) {
+  unavailable_ids_.erase(entry.id);
+  record_store_result(entry, std::nullopt);
+  if (entry.direction == Direction::kPull && entry.manifest && parse_restore_request(entry.manifest->name))
+    claim_collection_.schedule_attempt(kClaimCollectionDelay);
 }
 
 void ShardServer::handle_manifest_change(CustodyEntry& entry) {
@@ -325,7 +324,7 @@ void ShardServer::handle_read_result(CustodyEntry& entry, Range range, const std
       range,
       entry.find_content()->payload_sha256};
   schedule_retry(entry.id);
-  availability_observers.notify_observers(entry);
+  handlers_.handle_availability_change(entry);
 }
 
 void ShardServer::record_store_result(const CustodyEntry& entry, const std::optional<Error>& error) {
@@ -368,7 +367,7 @@ void ShardServer::finish_retries(CustodyEntry& entry) {
   read_failures_.erase(entry.id);
   unavailable_ids_.erase(entry.id);
   retry_timer_.arm_after(0s);  // The others may have become available with it.
-  availability_observers.notify_observers(entry);
+  handlers_.handle_availability_change(entry);
 }
 
 void ShardServer::retry_pulls() {
@@ -413,7 +412,7 @@ void ShardServer::look_up_replacement(const CustodyEntry& entry) {
         const Content& content = *failed_entry.find_content();
         if ((*shard)->sha256 != content.sha256 || (*shard)->payload_sha256 == content.payload_sha256) return;
         if (std::exchange(read_failures_.edit(failed_entry).replacement, *shard) != *shard)
-          availability_observers.notify_observers(failed_entry);
+          handlers_.handle_availability_change(failed_entry);
       });
 }
 
@@ -445,7 +444,7 @@ void ShardServer::start_lookup(const CustodyEntry& entry) {
           return start_lookup(*found_entry);  // The log has decided meanwhile.
         if (lookup->content && !lookup->planned_pull && found_entry->find_content() == nullptr) {
           schedule_retry(id);
-          return discovery_observers.notify_observers(*found_entry);
+          return handlers_.handle_discovery(*found_entry);
         }
         const Manifest* reply = replies_.find_reply(id);
         const bool has_earlier_reply = reply != nullptr;

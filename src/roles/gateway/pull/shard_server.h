@@ -18,8 +18,15 @@ class ShardServer {
  public:
   using ReadCallback = std::function<void(std::optional<Fragment>)>;
 
+  struct Handlers {
+    // A missing object was put, or a shard has become unreadable or readable.
+    Ledger::EntryHandler handle_availability_change;
+    // The object of a pull without content exists. The pull gets it once the log has it.
+    std::function<void(const CustodyEntry&)> handle_discovery;
+  };
+
   ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive, Catalog& catalog,
-              PayloadPlanner& payloads, const SummaryTable& summaries);
+              PayloadPlanner& payloads, const SummaryTable& summaries, Handlers handlers);
 
   // Sets the content and payload_plan of the tickets without content, if their objects exist. Blocks, and is
   // thread-safe.
@@ -60,10 +67,9 @@ class ShardServer {
   std::optional<PlannedPull> find_plan(const CustodyEntry& entry) const { return payloads_.find_plan(entry); }
   ObjectStore& get_object_store() const { return *archive_.get_object_store(); }
 
-  // A missing object was put, or a shard has become unreadable or readable.
-  ObserverList<CustodyEntry&> availability_observers;
-  // The object of a pull without content exists. The pull gets it once the log has it.
-  ObserverList<const CustodyEntry&> discovery_observers;
+  void handle_manifest_change(CustodyEntry& entry);
+  void start_lookup(const CustodyEntry& entry);
+  void remove_entry(const CustodyEntry& entry);
 
  private:
   enum class LookupState { kPending, kProvisional, kComplete, kUnknownPush };
@@ -87,7 +93,7 @@ class ShardServer {
   };
 
   std::optional<Content> find_content(const Manifest& request) const;  // Blocks.
-  void handle_manifest_change(CustodyEntry& entry);
+
   void sign_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content,
                   LookupState lookup_state);
   std::optional<PayloadEncryption> select_encryption(const Manifest& request, const Content& content) const;
@@ -101,7 +107,7 @@ class ShardServer {
   void retry_read(const CustodyEntry& entry);
   void look_up_replacement(const CustodyEntry& entry);
   void run_lookup(const Manifest& request, Lookup& lookup) const;  // Blocks.
-  void start_lookup(const CustodyEntry& entry);
+
   void record_store_result(const CustodyEntry& entry, const std::optional<Error>& error);
 
   NodeContext& context_;
@@ -111,6 +117,7 @@ class ShardServer {
   Catalog& catalog_;
   PayloadPlanner& payloads_;
   const SummaryTable& summaries_;
+  const Handlers handlers_;
   EntryTable<std::shared_ptr<ObjectFragmentReader>> push_readers_{ledger_};
   EntryTable<DeviceError> device_errors_{ledger_};
   EntryTable<ReadFailure> read_failures_{ledger_};

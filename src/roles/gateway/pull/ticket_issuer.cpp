@@ -13,15 +13,16 @@ namespace {
 constexpr std::size_t kBatchSize = 256;  // Of each kind of decision in one record.
 constexpr std::size_t kMaximumUnloggedRefusalCount = 1024;
 constexpr std::uint64_t kMaximumTicketNumber = std::uint64_t{1} << 60;
-constexpr int kTicketEpochShift = 40;  // The upper bits of a ticket number are its epoch.
+
 constexpr ProblemKind kPullLogUnavailable{"pull_log_unavailable", Severity::kWarning};
 
 struct StoredPosition {
   std::uint64_t last_number = 0;
   LogPosition position;
   std::string log_key;  // Empty up to release 0.3.0.
+  std::uint64_t snapshot_index = 0;
 
-  OBT_FIELDS(kRetiredField<Bytes>, last_number, position, log_key)
+  OBT_FIELDS(kRetiredField<Bytes>, last_number, position, log_key, snapshot_index)
 };
 
 PullOutcome create_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time) {
@@ -58,6 +59,19 @@ void TicketIssuer::restore_record(const std::string& stream, ByteView value) {
   if (!stored.log_key.empty()) follower_.set_key(stored.log_key);
   follower_.set_position(stored.position);
   last_number_ = stored.last_number;
+  snapshot_index_ = stored.snapshot_index;
+}
+
+void TicketIssuer::store_position() {
+  context_.store.put_record(
+      RecordTable::kPull, encode_value(PullLogRecordKey{orbital_node_}),
+      encode_stored_value(StoredPosition{last_number_, follower_.get_position(),
+                                         follower_.get_log().get_key(), snapshot_index_}));
+}
+
+bool TicketIssuer::is_idle() const {
+  return follower_.is_idle() && follower_.is_at_end() && ground_requests_.is_idle() &&
+         !is_updating_snapshot_ && (!history_reader_ || history_reader_->is_idle());
 }
 
 void TicketIssuer::restore_ticket(const CustodyEntry& entry, std::uint64_t number) {
@@ -204,14 +218,16 @@ std::uint64_t TicketIssuer::get_original_number(const TransferId& id) const {
 
 std::optional<PullRecord> TicketIssuer::propose_record() {
   ground_requests_.begin_operation();
-  ground_requests_.resolve_keys(
-      kBatchSize, {orbital_node_, {node_config_.name, Path(follower_.get_log().get_key()).filename()}},
-      [this, key = follower_.get_log().get_key(), end = follower_.get_position()] {
-        recover_keyed_pulls(catalog_, RecordLog(shards_.get_object_store(), key), end, node_config_);
-      });
+  if (has_history()) {
+    ground_requests_.resolve_keys(
+        kBatchSize, {orbital_node_, {node_config_.name, Path(follower_.get_log().get_key()).filename()}},
+        [this, key = follower_.get_log().get_key(), end = follower_.get_position()] {
+          recover_keyed_pulls(catalog_, RecordLog(shards_.get_object_store(), key), end, node_config_);
+        });
+  }
 
   PullRecord record;
-  propose_refusals(record);
+  if (has_history()) propose_refusals(record);
   if (record.empty()) propose_renumbering(record);
   data_set_proposal_ = {.pending = data_sets_.list_data_sets(), .time = context_.get_wall_time()};
   if (record.empty()) record.data_sets = data_sets_.list_unlogged_data_sets(follower_.get_position().epoch);
@@ -222,11 +238,11 @@ std::optional<PullRecord> TicketIssuer::propose_record() {
           return has_waiting_request(data_set->request.stream);
         })) {
       propose_requests(record);
-      std::ranges::move(
-          ground_requests_.propose_tickets(
-              kBatchSize, [&](const std::string& stream) { return find_unticketed_pull(stream, record); },
-              data_set_proposal_.requests),
-          std::back_inserter(record.tickets));
+      std::ranges::move(ground_requests_.propose_tickets(
+                            kBatchSize, has_history(),
+                            [&](const std::string& stream) { return find_unticketed_pull(stream, record); },
+                            data_set_proposal_.requests),
+                        std::back_inserter(record.tickets));
     }
   }
   std::uint64_t number = std::max(last_number_, get_epoch_base());
@@ -338,7 +354,8 @@ void TicketIssuer::propose_requests(PullRecord& record) const {
     return listener_.may_order_requests(orbital_node_, stream);
   };
   for (const TransferId& id : version_1_ids_) {
-    if (record.tickets.size() < kBatchSize && may_order(ledger_.find_entry(id)->manifest->stream))
+    if (has_history() && record.tickets.size() < kBatchSize &&
+        may_order(ledger_.find_entry(id)->manifest->stream))
       record.tickets.push_back(describe_ticket(id));
   }
   if (!record.tickets.empty()) return;
@@ -446,22 +463,80 @@ void TicketIssuer::handle_append(const LogPosition& start, const LogSegment<Pull
                               {follower_.get_log().get_key(), segment.end},
                               start,
                               encode_record(segment.records.front())});
+  if (segment.end.next_index % kPullSnapshotInterval == 0) update_snapshot();
+}
+
+// After an error, the next interval repeats it.
+void TicketIssuer::update_snapshot() {
+  if (std::exchange(is_updating_snapshot_, true)) return;
+  const auto is_current = std::make_shared<bool>(true);
+  context_.loop.submit_work(
+      WorkLane::kArchive,
+      [this, is_current, key = follower_.get_log().get_key(), end = follower_.get_position()] {
+        *is_current = update_pull_snapshot(RecordLog(shards_.get_object_store(), key), end);
+      },
+      [this, is_current](const std::optional<Error>&) {
+        is_updating_snapshot_ = false;
+        if (!*is_current) update_snapshot();
+      });
+}
+
+void TicketIssuer::skip_records(LogSegment<PullRecord>& segment) {
+  if (history_reader_) return;
+  std::optional<PullSnapshot> snapshot = read_pull_snapshot(follower_.get_log());
+  if (!snapshot || snapshot->end.epoch != segment.end.epoch ||
+      snapshot->end.next_index <= segment.end.next_index)
+    return;
+  segment.end = snapshot->end;
+  segment.records = std::exchange(snapshot->records, {});
+  loaded_snapshot_ = std::move(snapshot);
+}
+
+void TicketIssuer::handle_log_end() {
+  if (!has_history() && !history_reader_) {
+    history_reader_.emplace(
+        context_.loop, follower_, snapshot_index_,
+        PullHistoryReader::Handlers{std::bind_front(&TicketIssuer::apply_outcome, this),
+                                    std::bind_front(&TicketListener::handle_presence_change, &listener_),
+                                    std::bind_front(&TicketListener::handle_refusal, &listener_),
+                                    std::bind_front(&TicketIssuer::handle_history_progress, this)});
+  }
+  listener_.handle_log_end(orbital_node_);
+}
+
+void TicketIssuer::handle_history_progress(const std::optional<Error>& error) {
+  const std::string subject = node_config_.name + " history";
+  if (error) {
+    return context_.problems.report_problem(
+        kPullLogUnavailable,
+        {.subject = subject,
+         .node = orbital_node_,
+         .message =
+             fmt::format("pulls with idempotency keys wait for the earlier records: {}", error->what()),
+         .remedy = "Restore this archive node's access to the store."});
+  }
+  context_.problems.clear_problem(kPullLogUnavailable, subject);
+  if (has_history() || !history_reader_->is_complete()) return;
+  snapshot_index_ = 0;
+  store_position();
+  follower_.schedule_proposal();
 }
 
 void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
   context_.problems.clear_problem(kPullLogUnavailable, context_.get_name(orbital_node_));
   ground_requests_.record_store_result(std::nullopt);
   if (segment.is_at_end) ground_requests_.record_log_end();
+  if (segment.is_restarted) snapshot_index_ = 0;  // The follower reads all records before it proposes one.
+  if (const std::optional<PullSnapshot> snapshot = std::exchange(loaded_snapshot_, std::nullopt)) {
+    snapshot_index_ = snapshot->end.next_index;
+    last_number_ = std::max(last_number_, snapshot->last_ticket_number);
+  }
   if (segment.is_restarted) {
     for (const CustodyEntry* entry : ledger_.list_entries(orbital_node_)) {
       if (book_.find_ticket(entry->id)) mark_passed_tickets(entry->manifest->stream, get_epoch_base());
     }
   }
   if (segment.records.empty()) return;
-  const auto put_record = [this](const std::string& stream, const auto& value) {
-    context_.store.put_record(RecordTable::kPull, encode_value(PullLogRecordKey{orbital_node_, stream}),
-                              encode_stored_value(value));
-  };
   for (const PullRecord& record : segment.records) {
     for (const IssuedTicket& ticket : record.tickets) apply_ticket(ticket);
     for (const IssuedTicket& ticket : record.tickets) drop_overtaken_tickets(ticket);
@@ -470,10 +545,11 @@ void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
     for (const IssuedTicket& ticket : record.final_tickets) apply_content(ticket);
     for (const auto& [stream, id] : record.last_requests) {
       book_.set_last_request(stream, id);
-      put_record(stream, id);
+      context_.store.put_record(RecordTable::kPull, encode_value(PullLogRecordKey{orbital_node_, stream}),
+                                encode_stored_value(id));
     }
     data_sets_.apply_record(record, segment.end.epoch);
-    for (const PullOutcome& outcome : record.outcomes) apply_outcome(outcome);
+    for (const PullOutcome& outcome : record.outcomes) apply_outcome(outcome, "");
     for (const TransferId& id : record.lost_ids) apply_presence_change(id, std::nullopt);
     for (const auto& [id, sequence] : record.found_sequences) apply_presence_change(id, sequence);
     for (const TransferStatus& refusal : record.refusals) {
@@ -482,7 +558,7 @@ void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
     }
   }
   data_sets_.store_state();
-  put_record("", StoredPosition{last_number_, segment.end, follower_.get_log().get_key()});
+  store_position();
   ledger_.commit_changes([] {});             // The entries share a commit with the position.
   bool is_own_record = segment.is_appended;  // An append whose reply was lost shows only in a later read.
   for (const PullRecord& record : segment.records) {
@@ -587,13 +663,13 @@ void TicketIssuer::issue_reply(const IssuedTicket& ticket) {
   listener_.handle_ticket(entry);
 }
 
-void TicketIssuer::apply_outcome(PullOutcome outcome) {
+void TicketIssuer::apply_outcome(PullOutcome outcome, const std::string& idempotency_key) {
   outcome.request.orbital_node = orbital_node_;
   forget_proposals(outcome.request.id);
   outcomes_.erase(outcome.request.id);
   original_numbers_.erase(outcome.request.id);
   book_.remove_pull(outcome.request.id);
-  listener_.handle_outcome(outcome);
+  listener_.handle_outcome(outcome, idempotency_key);
 }
 
 void TicketIssuer::apply_presence_change(const TransferId& id, InboxSequence sequence) {

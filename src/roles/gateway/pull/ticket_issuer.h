@@ -8,7 +8,9 @@
 #include "roles/gateway/log_notice.h"
 #include "roles/gateway/pull/data_set_queue.h"
 #include "roles/gateway/pull/ground_requests.h"
+#include "roles/gateway/pull/pull_history_reader.h"
 #include "roles/gateway/pull/pull_log_locator.h"
+#include "roles/gateway/pull/pull_snapshot.h"
 #include "roles/gateway/pull/shard_server.h"
 
 namespace obt {
@@ -28,7 +30,8 @@ class TicketListener {
   virtual bool may_order_requests(NodeId orbital_node, const std::string& stream) const = 0;
   virtual bool is_owner(NodeId orbital_node) const = 0;
   virtual void handle_ticket(CustodyEntry& entry) = 0;
-  virtual void handle_outcome(const PullOutcome& outcome) = 0;
+  // idempotency_key is only needed for a pull whose ticket was not applied.
+  virtual void handle_outcome(const PullOutcome& outcome, const std::string& idempotency_key) = 0;
   virtual void handle_refusal(const TransferStatus& refusal) = 0;
   virtual void handle_presence_change(const TransferId& id, InboxSequence sequence) = 0;
   virtual void handle_log_advance(NodeId orbital_node, bool is_own_record) = 0;
@@ -47,7 +50,10 @@ class TicketIssuer final : private LogClient<PullRecord> {
 
   void restore_data_sets() { data_sets_.restore_state(); }
   // Whether the log has everything that this gateway knows, and no job is running.
-  bool is_idle() const { return follower_.is_idle() && follower_.is_at_end() && ground_requests_.is_idle(); }
+  bool is_idle() const;
+  // Whether the catalog has every pull that has ended in the applied records. Until then, a request may
+  // repeat a finished pull, so nothing decides by idempotency keys or refuses a request.
+  bool has_history() const { return snapshot_index_ == 0; }
   void erase_state();  // From the local store.
 
   void submit_ground_request(GroundRequest request);
@@ -80,10 +86,11 @@ class TicketIssuer final : private LogClient<PullRecord> {
   std::string locate_log(const std::string& key, const LogPosition& position) const override {
     return locator_.locate_log(node_config_, key, position);
   }
+  void skip_records(LogSegment<PullRecord>& segment) override;
   void complete_record(PullRecord& record) const override;
   void handle_append(const LogPosition& start, const LogSegment<PullRecord>& segment) override;
   void apply_records(const LogSegment<PullRecord>& segment) override;
-  void handle_log_end() override { listener_.handle_log_end(orbital_node_); }
+  void handle_log_end() override;
   void handle_store_error(const Error& error, const std::optional<PullRecord>& uncertain_record) override;
 
   IssuedTicket describe_ticket(const TransferId& id, std::uint64_t number = 0) const;
@@ -108,9 +115,12 @@ class TicketIssuer final : private LogClient<PullRecord> {
   void apply_ticket(const IssuedTicket& ticket);
   void drop_overtaken_tickets(const IssuedTicket& ticket);
   void issue_reply(const IssuedTicket& ticket);
-  void apply_outcome(PullOutcome outcome);
+  void apply_outcome(PullOutcome outcome, const std::string& idempotency_key);
   void apply_presence_change(const TransferId& id, InboxSequence sequence);
   void forget_proposals(const TransferId& id);
+  void store_position();
+  void update_snapshot();
+  void handle_history_progress(const std::optional<Error>& error);
 
   NodeContext& context_;
   Ledger& ledger_;
@@ -126,6 +136,10 @@ class TicketIssuer final : private LogClient<PullRecord> {
   DataSetQueue data_sets_{context_.store, orbital_node_};
   std::uint64_t last_number_ = 0;
   LogFollower<PullRecord> follower_;
+  std::optional<PullSnapshot> loaded_snapshot_;  // From skip_records() to apply_records(), without records.
+  std::uint64_t snapshot_index_ = 0;             // The catalog lacks the outcomes before this record.
+  std::optional<PullHistoryReader> history_reader_;
+  bool is_updating_snapshot_ = false;
 
   // What this gateway has yet to get into the log.
   GroundRequests ground_requests_;
