@@ -37,8 +37,23 @@ What reading the frameworks changed:
 - My first rule refused only DCP saves without rank 0. With `no_dist=True` on every rank, rank 0 then committed its part before another rank failed. Now a
   DCP save needs all ranks, or `obt.checkpoint()`.
 
-Files that a job writes after `dcp.save()` returns cannot be known at the commit. Committing again at the next save would have no barrier, and would repeat
-every checkpoint that gets evaluation results. The hook names those files and the remedy.
+## When a DCP checkpoint ends
+
+The first hook committed when `dcp.save()` returned. It missed the files that a job writes next, and archived `step-5/model` and `step-5/optimizer` as two checkpoints.
+
+| Option | Verdict |
+|---|---|
+| Commit again at the next save | The incomplete one is `latest` meanwhile, and every checkpoint that gets evaluation results is repeated. |
+| Commit only at the next save | It delays each checkpoint by a whole interval. |
+| Commit at the next forward pass | Jobs evaluate between a save and its metrics file. |
+| Commit at the next optimizer step, the next checkpoint or the exit | Chosen. The state has changed then, so no later file belongs to it. It costs one training step. |
+
+Ranks reach that point at different times after `async_save()`, and at the exit the process group is gone. So each rank finishes the save in a thread, through the key-value store.
+The writer's process no longer needs a hook that commits. Two saves without an optimizer step between them can also be one state saved twice, as `step-5` and `best`; the keys of
+their state tell that. A job that is killed between a save and its next step loses that checkpoint, and so does one that ends there with an exception.
+
+Two mistakes hung the tests. Only rank 0 has Lightning's asynchronous writer, so the ranks ran different collectives. And a signal handler's save waited for the save that it had
+interrupted; that one I found by reading.
 
 ## Reused names: link, and copy only before an overwrite
 
@@ -65,10 +80,8 @@ size, time and inode. Trainer's rotation can delete the last whole checkpoint be
 Ranks agree through a lock and a record in the outbox, not a collective: Lightning jobs call `restore()` before there is a process group, and a wait for a
 contact exceeds any collective's timeout. The next save compares the ranks' results, in case they do not share the outbox.
 
-`latest` is per satellite, and nothing yet orders two satellites' checkpoints. Asking only the local stream would silently restart a moved job from step 0.
-So an empty outbox asks for every satellite's `latest`, and refuses to choose among several. That costs a new job one contact, and a refused pull for each
-satellite. `--restore-from` applies once: evaluated at each launch, it would undo a restarted job's progress. The remaining gap is a job that returns to a
-satellite whose outbox has an older history. A selector that spans satellites would replace all of this.
+The first version trusted an outbox that had a history, and so returned an older checkpoint to a job that came back to a satellite. No satellite can know that without
+asking, so `restore()` now asks for the [group's](groups.md) `latest`, and a restart costs a contact. `--restore-from outbox` lets the user state that the job has not moved.
 
 I expected the pull of a deleted sequence number to be refused, like an unknown one. It is `failed`, and blocks its stream until it is abandoned.
 

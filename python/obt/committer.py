@@ -10,7 +10,7 @@ from typing import Literal, NamedTuple
 from .client import ObtError, find_program, format_options, print_message
 from .files import Listing, list_files
 from .history import (
-    NewestCheckpoint,
+    LocalCheckpoint,
     StepLabel,
     get_status_log_path,
     read_newest_checkpoint,
@@ -39,7 +39,7 @@ class GroupRank(NamedTuple):
 
 _lock = threading.RLock()
 _running_commit: subprocess.Popen[bytes] | None = None
-_last_checkpoint: NewestCheckpoint | None = None
+_last_checkpoint: LocalCheckpoint | None = None
 
 
 def start_commit(
@@ -70,7 +70,7 @@ def start_commit(
         wait_for_commit()
         if group_rank and not is_weights_only:
             label, rank = group_rank.label, group_rank.rank if group_rank.rank_count > 1 else None
-            _last_checkpoint = NewestCheckpoint(label, path, files, rank, commit_id, bool(members))
+            _last_checkpoint = LocalCheckpoint(label, path, files, rank, commit_id, bool(members))
             # A deferred save can end after a later obt.commit().
             newest = read_newest_checkpoint()
             if not newest or newest.label.run_id != label.run_id or newest.label < label:

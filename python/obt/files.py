@@ -24,6 +24,16 @@ class FileVersion(NamedTuple):
 Listing = dict[str, FileVersion]
 
 
+class Part(NamedTuple):
+    """The files of one rank of a group, or of a whole checkpoint."""
+
+    path: Path
+    files: Listing
+
+    def list_paths(self) -> list[Path]:
+        return [self.path / name for name in self.files]
+
+
 def to_local_path(path: StrPath) -> Path:
     text = os.fspath(path).removeprefix("file://")
     if "://" in text:
@@ -104,7 +114,7 @@ def detach_files(path: Path, names: Iterable[str]) -> None:
                 copy_path.unlink(missing_ok=True)
 
 
-def link_parts(parts: Mapping[int, tuple[Path, Listing]], own_rank: int | None, path: Path) -> Path:
+def link_parts(parts: Mapping[int, Part], own_rank: int | None, path: Path) -> Path:
     """Joins the files of each rank by symbolic links below `path`, whose parent it empties first.
 
     Where ranks have different files under one name, it takes that of own_rank.

@@ -17,6 +17,8 @@ _STEP_PATTERNS = (
     r"^(\d+)\b",
 )
 _MAXIMUM_STEP_DIGITS = 15
+# The archive's newest complete step can be several behind this disk's.
+_RECORDED_CHECKPOINT_COUNT = 16
 
 
 class StepLabel(NamedTuple):
@@ -32,8 +34,8 @@ class StepLabel(NamedTuple):
 
 
 @dataclasses.dataclass(frozen=True)
-class NewestCheckpoint:
-    """This disk's files of the last checkpoint that the job has committed or restored."""
+class LocalCheckpoint:
+    """This disk's files of a checkpoint that the job has committed or restored."""
 
     label: StepLabel
     path: Path
@@ -44,6 +46,8 @@ class NewestCheckpoint:
     commit_id: str | None = None
     # Whether `path` also has files that are not part of the checkpoint.
     has_other_files: bool = False
+    # Of joined ranks: "INDEX/COUNT" of this disk, which decides between ranks' files with one name.
+    disk_position: str | None = None
 
     def is_intact(self) -> bool:
         """Whether the commit has succeeded, and the job has since changed or deleted none of its files."""
@@ -96,16 +100,26 @@ def read_last_label() -> StepLabel | None:
     return StepLabel(*fields) if fields else None
 
 
-def write_newest_checkpoint(newest: NewestCheckpoint | None) -> None:
-    _write_record("newest.json", newest and vars(newest))
+def write_newest_checkpoint(newest: LocalCheckpoint | None) -> None:
+    """None records that this disk has no file of the newest checkpoint."""
+    records = [*(_read_record("checkpoints.json") or []), newest and vars(newest)]
+    _write_record("checkpoints.json", records[-_RECORDED_CHECKPOINT_COUNT:])
 
 
-def read_newest_checkpoint() -> NewestCheckpoint | None:
-    if not (fields := _read_record("newest.json")):
-        return None
+def read_newest_checkpoint() -> LocalCheckpoint | None:
+    fields = (_read_record("checkpoints.json") or [None])[-1]
+    return _parse_checkpoint(fields) if fields else None
+
+
+def find_intact_checkpoints(label: StepLabel) -> list[LocalCheckpoint]:
+    checkpoints = map(_parse_checkpoint, filter(None, _read_record("checkpoints.json") or []))
+    return [checkpoint for checkpoint in checkpoints if checkpoint.label == label and checkpoint.is_intact()]
+
+
+def _parse_checkpoint(fields: Any) -> LocalCheckpoint:
     files = {name: FileVersion(*version) for name, version in fields["files"].items()}
     fields.update(label=StepLabel(*fields["label"]), path=Path(fields["path"]), files=files)
-    return NewestCheckpoint(**fields)
+    return LocalCheckpoint(**fields)
 
 
 def get_status_log_path() -> Path:

@@ -79,6 +79,12 @@ class Ranks:
         self._distributed.all_gather_object(values, value, group=self._group)
         return values
 
+    def broadcast_value(self, value: Value, source_rank: int) -> Value:
+        values = [value]
+        if self._distributed:
+            self._distributed.broadcast_object_list(values, src=source_rank, group=self._group)
+        return values[0]
+
     def run_step(self, step: Callable[[], Value]) -> list[Value]:
         """Returns each rank's result of `step`. If it fails on any rank, every rank raises ObtError."""
         result: Any
@@ -99,7 +105,7 @@ class Ranks:
 class StoreRanks(Ranks):
     """All ranks, through the key-value store of torch.distributed.
 
-    It works beside the job's own collectives, and after destroy_process_group().
+    Except for broadcast_value(), it works beside the job's collectives, and after destroy_process_group().
     """
 
     @staticmethod
@@ -110,6 +116,7 @@ class StoreRanks(Ranks):
         return StoreRanks(f"obt/{ranks.gather_values(uuid.uuid4().hex)[0]}", has_timeout)
 
     def __init__(self, prefix: str, has_timeout: bool) -> None:
+        super().__init__(is_distributed=True)
         self._store = get_distributed().distributed_c10d._get_default_store()
         self._prefix = prefix
         self._timeout_s = self._store.timeout.total_seconds() if has_timeout else float("inf")

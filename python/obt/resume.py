@@ -3,21 +3,24 @@
 import contextlib
 import fcntl
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
 from . import saves
 from .client import ObtError, print_message
 from .disks import read_rank_state, split_by_disk
-from .files import Listing, link_parts, list_files
+from .files import Part, link_parts, list_files
 from .history import (
-    NewestCheckpoint,
+    LocalCheckpoint,
     StepLabel,
+    find_intact_checkpoints,
     read_last_label,
     read_newest_checkpoint,
     write_last_label,
     write_newest_checkpoint,
 )
+from .part_exchange import broadcast_part
 from .ranks import Ranks, StoreRanks, get_global_rank
 from .restore_pulls import ArchivedStep, RestorePulls
 from .settings import get_settings
@@ -33,7 +36,7 @@ _INITIAL_LABEL = StepLabel(attempt=-1, step=0, run_id="", history_id="")
 def restore() -> str | None:
     """Returns the path of the job's newest complete checkpoint, or None if it has none. All ranks call this.
 
-    It asks the archive, pulls what this disk lacks, and waits for as many contacts as that takes. Ranks agree
+    It asks the archive, pulls what no disk has, and waits for as many contacts as that takes. Ranks agree
     through torch.distributed if it is initialized, and otherwise only those that share an outbox do.
     """
     if saves.deferred_save:
@@ -52,7 +55,7 @@ def restore() -> str | None:
     return str(newest.path) if newest else None
 
 
-def _select_checkpoint_once() -> NewestCheckpoint | None:
+def _select_checkpoint_once() -> LocalCheckpoint | None:
     """While the first caller lives, the other ranks get its result. A later launch asks the archive again."""
     settings = get_settings()
     with settings.get_state_path("restore.lock").open("w") as lock:
@@ -76,8 +79,24 @@ def _is_locked(path: Path) -> bool:
     return False
 
 
-def _is_whole(newest: NewestCheckpoint | None) -> bool:
-    return newest is not None and newest.rank is None and newest.is_intact()
+def _is_whole(checkpoint: LocalCheckpoint, disk_position: str = "0/1") -> bool:
+    return (
+        checkpoint.rank is None
+        and checkpoint.disk_position in (None, disk_position)
+        and checkpoint.is_intact()
+    )
+
+
+def _record_result(checkpoint: LocalCheckpoint) -> None:
+    write_newest_checkpoint(checkpoint)
+    # A later step of which this disk has saved its rank may still complete, and must not count as newer.
+    last_label = read_last_label()
+    if (
+        last_label is None
+        or last_label.history_id != checkpoint.label.history_id
+        or last_label < checkpoint.label
+    ):
+        write_last_label(checkpoint.label)
 
 
 class _Restore:
@@ -92,9 +111,10 @@ class _Restore:
             index for index, disk in enumerate(self._disks) if any(state.rank == rank for state in disk)
         )
         self._is_leader = self._disks[self._disk_index][0].rank == rank
+        self._disk_position = f"{self._disk_index}/{len(self._disks)}"
         self._pulls = RestorePulls()
 
-    def select_checkpoint(self) -> NewestCheckpoint | None:
+    def select_checkpoint(self) -> LocalCheckpoint | None:
         source = self._settings.restore_from
         has_history = any(state.has_history for disk in self._disks for state in disk)
         if source in (NEW_JOB, OUTBOX) and not has_history:
@@ -116,8 +136,7 @@ class _Restore:
                 step.label.history_id != newest.label.history_id or step.label[:2] > newest.label[:2]
             ):
                 return False
-            self._pulls.release_pulls([newest.path / name for name in newest.files])
-        self._record_parts(newest.label, {0: (newest.path, newest.files)}, newest.has_other_files)
+        self._use_whole_checkpoint(newest)
         return True
 
     def _wait_for_pushes(self) -> None:
@@ -142,7 +161,9 @@ class _Restore:
             step = next(filter(None, selections), None)
             if step and step == deleted_step:
                 raise ObtError(f"cannot restore: the archive does not deliver every rank of {step.path}")
-            if all(self._ranks.run_step(lambda step=step: self._fetch_step(step))):  # type: ignore[misc]
+            if step is None:
+                self._ranks.run_step(self._record_empty_result)
+            if step is None or self._fetch_step(step):
                 return
             deleted_step = step
 
@@ -154,39 +175,75 @@ class _Restore:
             raise ObtError(f"--restore-from {initial_source}: the archive has no such checkpoint")
         return step._replace(label=_INITIAL_LABEL)
 
-    def _fetch_step(self, step: ArchivedStep | None) -> bool:
-        """Returns False if the archive no longer has the step."""
-        if not self._is_leader:
-            return True
-        if step is None:
+    def _record_empty_result(self) -> None:
+        if self._is_leader:
             write_newest_checkpoint(None)
             write_last_label(read_last_label() or _INITIAL_LABEL)
+
+    def _fetch_step(self, step: ArchivedStep) -> bool:
+        """Each rank of the step crosses the uplink at most once. Returns False if one is deleted."""
+        is_known = self._is_leader and step.label != _INITIAL_LABEL
+        checkpoints = find_intact_checkpoints(step.label) if is_known else []
+        whole = next(filter(lambda checkpoint: _is_whole(checkpoint, self._disk_position), checkpoints), None)
+        if all(self._ranks.gather_values(whole is not None or not self._is_leader)):
+            self._ranks.run_step(lambda: self._use_whole_checkpoint(whole) if whole else None)
             return True
-        parts: dict[int, tuple[Path, Listing]] = {}
-        newest = read_newest_checkpoint()
-        if not (newest and newest.label == step.label != _INITIAL_LABEL and newest.is_intact()):
-            newest = None
-        if newest:
-            parts[newest.rank or 0] = newest.path, newest.files
-        is_whole = newest and newest.rank is None
-        missing_ranks = [] if is_whole else [rank for rank in range(step.rank_count) if rank not in parts]
-        used_paths = [path / name for path, files in parts.values() for name in files]
-        if (paths := self._pulls.pull_ranks(step, missing_ranks, used_paths)) is None:
+        parts = {
+            checkpoint.rank or 0: Part(checkpoint.path, checkpoint.files)
+            for checkpoint in checkpoints
+            if checkpoint.rank is not None or step.rank_count == 1
+        }
+        held_ranks = {rank for ranks in self._ranks.gather_values(list(parts)) for rank in ranks}
+        pulled_ranks = sorted(set(range(self._disk_index, step.rank_count, len(self._disks))) - held_ranks)
+        if not all(self._ranks.run_step(lambda: self._pull_parts(step, pulled_ranks, parts))):
             return False
-        parts |= {rank: (path, list_files(path)) for rank, path in paths.items()}
-        self._record_parts(step.label, parts, bool(newest and newest.has_other_files))
+        self._exchange_parts(step.rank_count, parts)
+        has_other_files = any(checkpoint.has_other_files for checkpoint in checkpoints)
+        self._ranks.run_step(
+            lambda: self._record_parts(step.label, parts, has_other_files) if parts else None
+        )
         return True
 
-    def _record_parts(
-        self, label: StepLabel, parts: dict[int, tuple[Path, Listing]], has_other_files: bool
-    ) -> None:
-        path, files = next(iter(parts.values()))
+    def _pull_parts(self, step: ArchivedStep, ranks: list[int], parts: dict[int, Part]) -> bool:
+        if not self._is_leader:
+            return True
+        paths = self._pulls.pull_ranks(
+            step, ranks, [path for part in parts.values() for path in part.list_paths()]
+        )
+        parts |= {rank: Part(path, list_files(path)) for rank, path in (paths or {}).items()}
+        return paths is not None
+
+    def _exchange_parts(self, rank_count: int, parts: dict[int, Part]) -> None:
+        """Gives each leader the parts that it lacks."""
+        directory = self._settings.get_state_path("received")
+        if self._is_leader and not any(part.path.is_relative_to(directory) for part in parts.values()):
+            shutil.rmtree(directory, ignore_errors=True)
+        holdings = self._ranks.gather_values((get_global_rank(), list(parts)))
+        for rank in range(rank_count):
+            holders = [job_rank for job_rank, ranks in holdings if rank in ranks]
+            if len(holders) == len(self._disks):
+                continue
+            source = parts[rank] if get_global_rank() == holders[0] else None
+            is_receiver = self._is_leader and rank not in parts
+            if copy := broadcast_part(
+                self._ranks, holders[0], source, directory / str(rank) if is_receiver else None
+            ):
+                parts[rank] = copy
+
+    def _use_whole_checkpoint(self, checkpoint: LocalCheckpoint) -> None:
+        part = Part(checkpoint.path, checkpoint.files)
+        if self._settings.restore_from != OUTBOX:
+            self._pulls.release_pulls(part.list_paths())
+        if checkpoint.has_other_files:
+            self._record_parts(checkpoint.label, {0: part}, has_other_files=True)
+        else:
+            _record_result(checkpoint)
+
+    def _record_parts(self, label: StepLabel, parts: dict[int, Part], has_other_files: bool) -> None:
+        path, files = parts[0]
         if len(parts) > 1 or has_other_files:
             own_rank = self._disk_index if len(parts) == len(self._disks) else None
             path = link_parts(parts, own_rank, self._settings.get_state_path("restored") / path.name)
             files = list_files(path)
-        write_newest_checkpoint(NewestCheckpoint(label, path, files))
-        # A later step of which this disk has saved its rank may still complete, and must not count as newer.
-        last_label = read_last_label()
-        is_comparable = last_label and last_label.history_id == label.history_id
-        write_last_label(max(label, last_label) if last_label and is_comparable else label)
+        disk_position = self._disk_position if len(parts) > 1 else None
+        _record_result(LocalCheckpoint(label, path, files, disk_position=disk_position))

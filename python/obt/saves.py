@@ -12,7 +12,7 @@ from .committer import GroupRank, log_failed_commit, start_commit, wait_for_comm
 from .disks import Disk, read_rank_state, select_members, split_by_disk
 from .files import Listing, detach_files, find_written_files, get_top_name, list_files, to_local_path
 from .history import (
-    NewestCheckpoint,
+    LocalCheckpoint,
     create_next_label,
     parse_step_number,
     read_last_label,
@@ -142,7 +142,7 @@ class Save:
             if not self._is_weights_only:
                 # A disk that shares its files with the only member has the whole checkpoint.
                 is_whole = len(member_ranks) == 1 and own_files == written_files[member_ranks[0]]
-                newest = NewestCheckpoint(self._label, self.path, self._list_files())
+                newest = LocalCheckpoint(self._label, self.path, self._list_files())
                 write_newest_checkpoint(newest if is_whole and not self._child_names else None)
             return
         # An earlier run may have left another rank's files under a reused path.

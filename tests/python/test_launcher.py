@@ -434,7 +434,8 @@ def test_restore_pulls_a_checkpoint_that_is_gone(fleet, damage):
     elif damage == "deleted":
         (directory / "step-2" / "weights").unlink()
     else:
-        (directory / ".obt/sat-01/run/.job/newest.json").write_text("")
+        for name in "checkpoints.json", "label.json":
+            (directory / ".obt/sat-01/run/.job" / name).write_text("")
     fleet.restart_node("sat-01")
     assert restore_weights(fleet) == "step-2"
 

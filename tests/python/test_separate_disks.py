@@ -40,6 +40,10 @@ def list_steps(fleet, group="run7"):
     return [(step["attempt"], step["step"], step["awaited_ranks"]) for step in steps]
 
 
+def list_pulled_ranks(fleet, node):
+    return [file["group"]["rank"] for file in fleet.run_json(node, "ls", "run7-restore")["files"]]
+
+
 def wait_for_weights(ranks):
     (weights,) = {re.search(r"^weights (\w+)", rank.wait(), re.MULTILINE)[1] for rank in ranks}
     return weights
@@ -87,6 +91,8 @@ def test_fsdp_job_loses_a_satellite_in_mid_save_and_resumes_on_a_standby(large_f
             assert wait_for_weights(ranks) == expected_weights
             for rank in ranks:
                 assert re.search("resuming from .*/step-20$", rank.read_output(), re.MULTILINE)
+            # The survivors still have their ranks of step 20.
+            assert [list_pulled_ranks(fleet, rank.directory.name) for rank in ranks] == [[], [], [2], []]
             wait_until(lambda: list_steps(fleet) == [(1, 60, [])])
         finally:
             is_finished.set()
@@ -121,7 +127,7 @@ def test_tutorial_prints_what_it_shows(tmp_path):
     check_script_output(extract_script(TUTORIAL), tmp_path, [FRAMEWORK_PYTHON.parent], **variables)
 
 
-def test_each_disk_gets_its_own_file_of_a_shared_name_and_pulls_only_what_it_lacks(fleet, tmp_path):
+def test_each_disk_gets_its_own_file_of_a_shared_name_and_only_a_lost_rank_is_pulled(fleet, tmp_path):
     script = tmp_path / "job.py"
     script.write_text(
         "import obt, os, pathlib, torch.distributed as dist\n"
@@ -144,5 +150,9 @@ def test_each_disk_gets_its_own_file_of_a_shared_name_and_pulls_only_what_it_lac
 
     for index, rank in enumerate(start_job(fleet, ["sat-03", "sat-02"], script)):
         assert f"RESTORED {[('rank0', '0'), ('rank1', '1'), ('shard', str(index))]}" in rank.wait()
-    assert [file["group"]["rank"] for file in fleet.run_json("sat-02", "ls")["files"]] == [0]
+    assert [list_pulled_ranks(fleet, node) for node in ("sat-03", "sat-02")] == [[0], []]
+    for rank in start_job(fleet, ["sat-03", "sat-02"], script):  # Each disk now has the whole step.
+        assert "RESTORED" in rank.wait() and "pulling" not in rank.read_output()
+    for index, rank in enumerate(start_job(fleet, ["sat-02", "sat-03"], script)):
+        assert f"('shard', '{index}')" in rank.wait()
     assert "needs 2 disks again" in start_job(fleet, ["sat-01"], script)[0].wait(expected_status=1)

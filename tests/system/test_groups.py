@@ -286,7 +286,14 @@ def test_wrong_options_and_tokens_are_rejected(fleet):
     ]:
         assert expected_message in fleet.run_failing_command(*push, *options.split(), node="sat-01", status=2)
     fleet.run_failing_command(*push, "--group=g", "--step=1", "--rank-count", "", node="sat-01", status=2)
-    for command in "rm groups/g", "get groups/g", "ls groups/g/x", "prune groups/ --keep 1", "rm groups//1":
+    for command in (
+        "rm groups/g",
+        "get groups/g",
+        "ls groups/g/x",
+        "prune groups/ --keep 1",
+        "rm groups//1",
+        "rm groups/g/1/",
+    ):
         fleet.run_failing_command(*command.split(), status=2)
     assert "names a restore" in fleet.run_failing_command("put", push[1], "groups/g/1/0")
 

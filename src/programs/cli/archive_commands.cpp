@@ -50,6 +50,8 @@ ExitStatus run_rm(ClientSession& session, const RemoveOptions& options) {
   for (const std::string& selector : options.selectors) {
     const std::optional<QueryParameters> group = parse_group_selector(session, selector);
     if (group && !group->contains("rank")) {
+      // "groups/$GROUP/$STEP/$RANK" with an unset variable must not widen the deletion.
+      if (selector.ends_with('/')) throw UsageError(fmt::format("selector '{}' ends with '/'", selector));
       steps.insert(resolve_removed_step(session, *group));
       continue;
     }
