@@ -53,7 +53,8 @@ The writer's process no longer needs a hook that commits. Two saves without an o
 their state tell that. A job that is killed between a save and its next step loses that checkpoint, and so does one that ends there with an exception.
 
 Two mistakes hung the tests. Only rank 0 has Lightning's asynchronous writer, so the ranks ran different collectives. And a signal handler's save waited for the save that it had
-interrupted; that one I found by reading.
+interrupted; that one I found by reading, like a third: the store shows no rank's death, so the next save waited for the previous commit until the
+process group's timeout. That wait now repeats a collective.
 
 ## Reused names: link, and copy only before an overwrite
 
@@ -71,6 +72,15 @@ the outbox still holds it when the next save begins. If the directory has files 
 The target is 10%. The last row misses it, and is what always copying would cost. Unlinking the old files would avoid that copy, but the hook cannot know
 which files the next save rewrites, and a crash would then leave the job without its own checkpoint. A save also waits for the previous commit's checksums;
 the benchmark leaves time for them, as a real interval does.
+
+Now the drainer makes that copy between the saves, and only while the node is down: it replaces the outbox's links to a reused name by copies. With the same method:
+
+| Case | Hook, s | `obt push`, s | Ratio | Interval that it needs, s |
+|---|---|---|---|---|
+| Reused name, node down | 0.014, 0.014, 0.016 | 6.67, 7.47, 4.85 | 0.2%, 0.2%, 0.3% | 7.7, 5.8, 5.1 |
+| The same, without an interval | 2.63, 2.92, 2.26 | 7.42, 5.15, 4.50 | 35%, 57%, 50% | |
+
+A job that saves again before the copy ends still copies. Unlinking each file just before DCP opens it would remove that, but only for DCP's own writer. It was not built.
 
 ## Restore
 

@@ -105,9 +105,11 @@ class DeferredSave(Save):
             self.end()
         futures.wait(self._writes)
 
-    def wait_until_committed(self) -> None:
+    def wait_until_committed(self, timeout_s: float | None = None) -> bool:
+        """Returns False after the timeout."""
         if self._thread.is_alive():
-            self._thread.join()
+            self._thread.join(timeout_s)
+        return not self._thread.is_alive()
 
     def _include_sibling(self, path: Path) -> None:
         parent = self.path if self._has_common_parent else self.path.parent

@@ -39,11 +39,9 @@ def restore() -> str | None:
     It asks the archive, pulls what no disk has, and waits for as many contacts as that takes. Ranks agree
     through torch.distributed if it is initialized, and otherwise only those that share an outbox do.
     """
-    if saves.deferred_save:
-        saves.deferred_save.end()
-        saves.deferred_save.wait_until_committed()
-    saves.wait_for_previous_save()
     job_ranks = Ranks(is_distributed=True)
+    saves.finish_deferred_save(job_ranks)
+    saves.wait_for_previous_save()
     if job_ranks.get_count() > 1:
         # A wait for a contact exceeds any collective's timeout.
         with contextlib.closing(StoreRanks.create(job_ranks, has_timeout=False)) as ranks:

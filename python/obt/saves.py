@@ -25,6 +25,8 @@ from .settings import get_settings
 if TYPE_CHECKING:
     from .deferred_saves import DeferredSave
 
+_JOIN_TIMEOUT_S = 0.5
+
 # Receives a function, and calls it in a background thread once an asynchronous writer has finished.
 Scheduler = Callable[[Callable[[], None]], Future[None]]
 
@@ -56,9 +58,7 @@ class Save:
 
     def begin(self) -> None:
         """No rank returns before the leaders have made `path` safe to overwrite."""
-        if deferred_save:
-            deferred_save.end()
-            deferred_save.wait_until_written()  # Its writer may use the process group.
+        finish_deferred_save(self._ranks)
         reports = self._ranks.run_step(lambda: (read_rank_state(), restored_step))
         states = sorted(state for state, _ in reports)
         if states[0].rank != 0:
@@ -100,8 +100,6 @@ class Save:
         return any(disk[0].rank == self._rank for disk in self._disks)
 
     def _prepare_save(self) -> None:
-        if deferred_save:
-            deferred_save.wait_until_committed()
         if self._should_commit:
             wait_for_previous_save()
             if self._is_leader() and (len(self._disks) > 1 or not self._is_weights_only):
@@ -183,6 +181,17 @@ _scheduled_commit: Future[None] | None = None
 deferred_save: "DeferredSave | None" = None
 # The last result of restore(), which the ranks compare before each save. None if it was not called.
 restored_step: str | None = None
+
+
+def finish_deferred_save(ranks: Ranks) -> None:
+    """All ranks call this. It repeats a collective, because the key-value store shows no rank's death."""
+    if deferred_save:
+        deferred_save.end()
+        deferred_save.wait_until_written()  # Its writer may use the process group.
+    while not all(
+        ranks.gather_values(not deferred_save or deferred_save.wait_until_committed(_JOIN_TIMEOUT_S))
+    ):
+        pass
 
 
 def wait_for_previous_save() -> None:

@@ -122,6 +122,22 @@ def test_trainer_under_torchrun_resumes_after_its_satellites_change(fleet):
     assert run_trainer(["sat-03", "sat-01"]) == (expected_weights, "4")
 
 
+def test_next_save_fails_if_a_rank_dies_during_the_previous_commit(fleet, tmp_path):
+    script = tmp_path / "job.py"
+    script.write_text(
+        "import obt, os, time, torch, torch.distributed as dist, torch.distributed.checkpoint as dcp\n"
+        "dist.init_process_group('gloo')\n"
+        "if dist.get_rank() == 1:\n"
+        "    obt.saves.start_commit = lambda *_: (time.sleep(1), os._exit(9))\n"
+        "for step in 1, 2:\n"
+        "    dcp.save({f'rank{dist.get_rank()}': torch.ones(1)}, checkpoint_id=f'step-{step}')\n"
+    )
+    ranks = start_job(fleet, ["sat-01", "sat-02"], script)
+    ranks[1].wait(expected_status=9)
+    ranks[0].wait(expected_status=None)
+    wait_until(lambda: list_steps(fleet) == [(0, 1, [1])])
+
+
 def test_tutorial_prints_what_it_shows(tmp_path):
     variables = {"PYTHONPATH": REPOSITORY / "python", "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": 1}
     check_script_output(extract_script(TUTORIAL), tmp_path, [FRAMEWORK_PYTHON.parent], **variables)

@@ -23,7 +23,9 @@ struct InterleavedStore : GuardedStore {
     count_read();
     return GuardedStore::find_absent_objects(keys);
   }
-  void run_jobs(std::span<const BlockingJob> jobs) override { ObjectStore::run_jobs(jobs); }
+  void run_jobs(std::span<const BlockingJob> jobs) override {
+    for (const BlockingJob& job : jobs) job();
+  }
 
   void count_read() {
     if (interference && interference_index-- == 0) std::exchange(interference, nullptr)();
