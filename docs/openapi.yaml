@@ -212,7 +212,7 @@ paths:
                       is_catching_up: {type: boolean, description: "The node has not read all of the archive's records, so the list may be outdated."}
                       warning: {type: string, description: Why the list omits pulls of data sets.}
                       problems: {type: array, description: "Each has `kind`, `severity`, `count` and `examples`."}
-                      nodes: {type: array, description: "On the first page. Each has `name`, `role` and `state`, and once it has reported `version`, `key_id`, `public_keys_id`, `plan_version`, `has_current_plan` and `report_time`."}
+                      nodes: {type: array, description: "On the first page. Each has `name`, `role`, `state` and `has_current_fleet`, and once it has reported `version`, `fleet_version`, `key_id`, `public_keys_id`, `plan_version`, `has_current_plan` and `report_time`."}
                       storage: {type: object, description: "`capacity_bytes`, `used_bytes`, `evictable_bytes`"}
                       counts: {type: object, description: "All transfers on record, by state."}
                       transfers: {type: array, items: {$ref: "#/components/schemas/Transfer"}}
@@ -444,6 +444,18 @@ paths:
       requestBody: {description: "plan.csv, up to 2,000,000 lines and 256 MiB", content: {text/csv: {}}}
       responses:
         "200": {description: "`version` and `contact_count`", content: {application/json: {}}}
+        default: *error
+  /v1/fleet:
+    get:
+      summary: The node's fleet document.
+      responses:
+        "200": {description: "`version`, and `document` in hexadecimal; or with version 0 the running `nodes` and their `keys`", content: {application/json: {}}}
+        default: *error
+    post:
+      summary: Load a signed fleet document, on a ground node.
+      requestBody: {description: "`keys/fleet_document`, up to 64 MiB", content: {application/octet-stream: {}}}
+      responses:
+        "200": {description: "`version`", content: {application/json: {}}}
         default: *error
   /v1/decommission:
     post:

@@ -36,3 +36,5 @@ push queued for ever: the ground rejected its manifest, and the source may alrea
 know what is pending on a node out of contact, and a stolen key cannot wait. An orbital node now signs its pending
 manifests again when its key changes. It detects the change by a stored signature of a fixed text, which costs one
 signature at start-up instead of one verification for each manifest.
+
+The [fleet document](fleet-document.md) has since replaced the copying of lists, and lets nodes rotate their own keys.

@@ -19,6 +19,7 @@ void register_commands(Command root) {
   register_advise_command(root);
   register_init_command(root);
   register_node_commands(root);
+  register_fleet_commands(root);
   register_retention_commands(root);
   register_standby_commands(root);
   register_token_commands(root);

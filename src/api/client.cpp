@@ -182,6 +182,11 @@ Json ApiClient::load_plan(const ContactPlan& plan) {
   return Json::parse(perform_call(create_text_post({"/v1/plan", query}, text)));
 }
 
+void ApiClient::load_fleet_document(ByteView document) {
+  const std::string body(as_text(document));
+  perform_call(create_text_post({"/v1/fleet"}, body));
+}
+
 ContactPlan ApiClient::get_plan() {
   const Json plan = get_json("/v1/plan");
   const std::string crosslinks =

@@ -65,6 +65,7 @@ class ApiClient {
   // Without contacts, it erases the plan. The fleet keeps its crosslinks unless those of `plan` are marked as
   // loaded.
   Json load_plan(const ContactPlan& plan);
+  void load_fleet_document(ByteView document);
   ContactPlan get_plan();  // The plan that the node uses now.
 
   void stream_response(const std::string& path, const QueryParameters& query, const ByteSink& sink);

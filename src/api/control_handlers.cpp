@@ -108,6 +108,39 @@ HttpResponse show_plan(const ApiCall& call) {
        {"crosslinks_csv", format_crosslinks(plan->get_relay_plan().crosslinks, cluster)}});
 }
 
+// The first document needs the running nodes, to remove those that the cluster file no longer has.
+HttpResponse show_fleet(const ApiCall& call) {
+  const SharedFleetDocument document = call.node.get_fleet_document();
+  const std::uint64_t version = get_fleet_version_number(document->header.version);
+  if (version > 0)
+    return make_json_response(
+        {{"version", version}, {"document", format_hex(encode_fleet_document(*document))}});
+  Json nodes = Json::array();
+  for (const ClusterConfig cluster = call.node.read_cluster(std::identity());
+       const NodeConfig& node : cluster.nodes) {
+    Json& entry = nodes.emplace_back(
+        Json{{"id", node.id}, {"name", node.name}, {"role", to_string(node.role)}, {"keys", Json::array()}});
+    for (const PublicKey& key : call.node.list_public_keys(node.id)) entry["keys"].push_back(format_hex(key));
+  }
+  return make_json_response({{"version", 0}, {"nodes", nodes}});
+}
+
+HttpResponse load_fleet(const ApiCall& call) {
+  const BodyText body = read_body_text(call.request, kMaximumFleetDocumentBytes);
+  SharedFleetDocument document;
+  try {
+    document = std::make_shared<FleetDocument>(decode_fleet_document(as_bytes(body.text)));
+    const auto error = call.node.call_engine<std::optional<Error>>(
+        [&](Engine& engine, const auto& callback) { engine.load_fleet_document(document, callback); });
+    if (error)
+      throw Error(ErrorCode::kIo, "the node uses the fleet document, but cannot store it: {}", error->what());
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kMalformedData && error.get_code() != ErrorCode::kUnauthorized) throw;
+    throw Error(ErrorCode::kInvalidArgument, "{}", error.what());
+  }
+  return make_json_response({{"version", get_fleet_version_number(document->header.version)}});
+}
+
 HttpResponse set_inhibited(const ApiCall& call) {
   const bool is_inhibited = !get_boolean_parameter(call.query, "cancel");
   call.node.call_engine<std::monostate>([&](Engine& engine, const auto& callback) {

@@ -94,6 +94,8 @@ HttpResponse abandon_transfer(const ApiCall& call);
 HttpResponse set_priority(const ApiCall& call);
 HttpResponse load_plan(const ApiCall& call);
 HttpResponse show_plan(const ApiCall& call);
+HttpResponse show_fleet(const ApiCall& call);
+HttpResponse load_fleet(const ApiCall& call);
 HttpResponse decommission_node(const ApiCall& call);
 HttpResponse show_drain(const ApiCall& call);
 HttpResponse set_draining(const ApiCall& call);

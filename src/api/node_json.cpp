@@ -1,5 +1,7 @@
 #include "api/node_json.h"
 
+#include "base/security/fleet_document.h"
+
 namespace obt {
 namespace {
 
@@ -25,7 +27,13 @@ Json describe_node_state(const FleetView& fleet, NodeId node, const NodeSummary*
   Json document{{"name", fleet.get_node_name(node)},
                 {"role", to_string(fleet.roles.at(node))},
                 {"state", get_node_state(fleet, node, summary)}};
+  // A node that has not reported, or that runs 0.4.0, lacks any version.
+  document["has_current_fleet"] = (summary != nullptr ? summary->fleet_version.value_or(0) : 0) >=
+                                  fleet.snapshot.nodes.front().fleet_version;
   if (summary == nullptr) return document;
+  if (summary->fleet_version) document["fleet_version"] = get_fleet_version_number(*summary->fleet_version);
+  if (!summary->key_proposal.empty()) document["key_proposal"] = format_hex(summary->key_proposal);
+  for (const KeyId& id : summary->payload_key_ids) document["payload_key_ids"].push_back(format_hex(id));
   document["report_time"] = summary->update_time;
   document["version"] = summary->version.empty() ? Json() : Json(summary->version);
   document["key_id"] = summary->version.empty() ? Json() : Json(format_hex(summary->key_id));

@@ -68,6 +68,8 @@ const Route kRoutes[] = {
     {"GET", "/v1/advice", show_advice, {"size", "within", "stream"}},
     {"GET", "/v1/plan", show_plan},
     {"POST", "/v1/plan", load_plan, {"allow_empty", "crosslink_bytes"}},
+    {"GET", "/v1/fleet", show_fleet},
+    {"POST", "/v1/fleet", load_fleet},
     {"POST", "/v1/decommission", decommission_node, {"node"}},
     {"GET", "/v1/drain", show_drain, {}},
     {"POST", "/v1/drain", set_draining, {"cancel"}},

@@ -121,6 +121,7 @@ HttpResponse list_transfers(const ApiCall& call) {
   if (page.warning.empty()) page.warning = overview.warning;
   if (!page.warning.empty()) document.add_field("warning", page.warning);
   document.add_field("plan_version", snapshot.plan->get_version());
+  document.add_field("fleet_version", get_fleet_version_number(summary.fleet_version.value_or(0)));
   document.add_field("storage", Json{{"capacity_bytes", summary.capacity_bytes},
                                      {"used_bytes", summary.used_bytes},
                                      {"evictable_bytes", summary.evictable_bytes}});

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "fuzz/fuzz_target.h"
+#include "roles/common/push/custody_scope.h"
 #include "roles/common/push/messages.h"
 #include "roles/gateway/log_notice.h"
 #include "roles/node/hostile_fleet.h"
@@ -72,16 +73,23 @@ std::vector<Bytes> create_seed_inputs() {
           encode_message(PeerStatus{100, 0, 1, Fleet::kGateway, 5, 5, BitRate{1000}}),
           encode_message(CustodySignal{
               9, 1, 100, {{id, false, 1, segments, segments, segments}}, {{Fleet::kStation, 5s}}}),
-          encode_message(CustodyQuery{1, {id}}), encode_message(Rejection{id, segments}),
+          encode_message(CustodyQuery{1, {id}}),
+          encode_message(Rejection{id, segments}),
           encode_message(FinalNotice{id, Fleet::kSatellite, TransferState::kVisible, 1, kSimulationEpoch}),
-          encode_message(ManifestList{{manifest}}), encode_message(Demand{Fleet::kSatellite, items}),
+          encode_message(ManifestList{{manifest}}),
+          encode_message(Demand{Fleet::kSatellite, items}),
           encode_message(PrefetchList{Fleet::kSatellite, items}),
+          encode_message(ScopeStatement{1, 0, segments, 2, 3}),
+          encode_message(ScopeReply{1, true, 1, 2}),
+          encode_message(WitnessMessage{1, segments}),
           encode_message(SurveyQuery{1, Fleet::kSatellite}),
           encode_message(SurveyReply{1, Fleet::kSatellite, {manifest}, id}),
           encode_message(NodeReport{{Fleet::kStation}, {{Fleet::kSatellite, Fleet::kStation}}, {{id}}}),
-          encode_message(CommandList{{{manifest, true, 3}}}), encode_message(StatusList{{status}}),
+          encode_message(CommandList{{{manifest, true, 3}}}),
+          encode_message(StatusList{{status}}),
           encode_message(ChainReport{{{{1}}, {{2}, {{3}}}}}),
-          encode_message(ChainNotice{{{1}, {{2}}, {{3}}}}), encode_message(StalledPullList{{{manifest.id}}}),
+          encode_message(ChainNotice{{{1}, {{2}}, {{3}}}}),
+          encode_message(StalledPullList{{{manifest.id}}}),
           encode_message(PullOfferList{{{manifest}}, {{manifest.id, manifest.id}}}),
           encode_message(LogNotice{{{manifest.orbital_node, {"pulls/sat-1", {.next_index = 1}}}}})}) {
       for (std::size_t index = 0; index < kRoutes.size(); ++index)

@@ -14,6 +14,7 @@ MODELS = (
     "restore.pml",
     "two_copies.pml",
     "delta_bases.pml",
+    "custody_scope.pml",
 )
 GUARDS = [
     (model, guard)

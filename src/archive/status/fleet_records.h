@@ -40,6 +40,9 @@ struct NodeSummary {
   bool encrypts_pushes = false;       // From an orbital node: it knows a payload key.
   // From an orbital node. A receiver never resets it, because a station can replay a report of release 0.4.0.
   bool decrypts_payloads = false;
+  std::optional<std::uint64_t> fleet_version;  // 0 without a fleet document. Release 0.4.0 sends none.
+  Bytes key_proposal;
+  std::vector<KeyId> payload_key_ids;  // From a gateway: those whose secrets it has.
   // The node that received the summary sets the remaining members.
   std::optional<Duration> clock_offset;  // Positive if the clock is ahead of the receiver's.
 
@@ -47,7 +50,8 @@ struct NodeSummary {
   OBT_FIELDS(node, update_time, plan_version, capacity_bytes, used_bytes, evictable_bytes, push_backlog_bytes,
              pull_backlog_bytes, problems, version, key_id, growth_bytes_per_second, push_totals, is_draining,
              clock_offset, accepted_key_ids, public_keys_id, omitted_push_stations, omitted_pull_stations,
-             payload_version, encrypts_pushes, decrypts_payloads)
+             payload_version, encrypts_pushes, decrypts_payloads, fleet_version, key_proposal,
+             payload_key_ids)
 };
 
 }  // namespace obt

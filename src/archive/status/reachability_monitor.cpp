@@ -21,7 +21,9 @@ ReachabilityMonitor::ReachabilityMonitor(const NodeContext& context, PeerTable& 
 }
 
 void ReachabilityMonitor::check_peers() {
-  for (const NodeId peer : peers_.list_other_ground_nodes()) check_peer(peer);
+  for (const NodeConfig& node : context_.cluster.nodes) {
+    if (node.role != Role::kOrbital && node.id != context_.self) check_peer(node.id);
+  }
   check_timer_.arm_after(kCheckInterval);
 }
 
@@ -30,7 +32,7 @@ void ReachabilityMonitor::check_peer(NodeId peer) {
   if (!is_gateway && !context_.is_gateway(peer)) return;  // Stations contact each other on demand only.
   const std::string name = context_.get_name(peer);
   const Duration silence = peers_.get_silence(peer);
-  if (silence < kToleratedSilence || is_out_of_service_(peer) ||
+  if (silence < kToleratedSilence || is_out_of_service_(peer) || context_.cluster.get_node(peer).is_removed ||
       context_.link_obstacles.get_mismatches().contains(peer)) {
     return problems_.clear_problem(kNodeUnreachable, name);
   }
@@ -40,7 +42,7 @@ void ReachabilityMonitor::check_peer(NodeId peer) {
       {name, peer, fmt::format("{} has had no contact with {} for {} s", self_name, name, silence / 1s),
        fmt::format("Start {}, or repair the network between them. If it is lost permanently, {}", name,
                    is_gateway ? fmt::format("run: obt decommission {} --node {}", name, self_name)
-                              : "decommission it and remove it from cluster.toml.")});
+                              : "remove it from cluster.toml and run `obt fleet apply`.")});
 }
 
 }  // namespace obt

@@ -58,7 +58,11 @@ NodeSummary StorageMonitor::summarize_node() const {
           .accepted_key_ids = context_.keys.list_accepted_key_ids(),
           .public_keys_id = context_.keys.get_public_keys_id(),
           .growth_bytes_per_second = growth_bytes_per_second_,
-          .push_totals = get_push_totals()};
+          .push_totals = get_push_totals(),
+          .fleet_version = context_.fleet_version,
+          .key_proposal = context_.key_proposal,
+          .payload_key_ids = context_.is_gateway(context_.self) ? context_.keys.list_payload_key_ids()
+                                                                : std::vector<KeyId>()};
 }
 
 PushTotals StorageMonitor::get_push_totals() const {

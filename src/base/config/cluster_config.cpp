@@ -43,7 +43,7 @@ const NodeConfig& ClusterConfig::get_node(std::string_view name) const {
 std::vector<NodeId> ClusterConfig::list_nodes(Role role) const {
   std::vector<NodeId> ids;
   for (const NodeConfig& node : nodes) {
-    if (node.role == role) ids.push_back(node.id);
+    if (node.role == role && (role == Role::kOrbital || !node.is_removed)) ids.push_back(node.id);
   }
   return ids;
 }

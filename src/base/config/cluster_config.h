@@ -9,9 +9,10 @@
 
 namespace obt {
 
-enum class Role { kOrbital, kStation, kArchive };
+enum class Role { kOrbital, kStation, kArchive, kMaximum = kArchive };
 enum class LinkProtocol { kLtp, kCompact, kPlainLtp, kTcp, kMaximum = kTcp };
-enum class TransmitPolicy { kAlways, kPlanned };  // When a node may transmit on its space links.
+// When a node may transmit on its space links.
+enum class TransmitPolicy { kAlways, kPlanned, kMaximum = kPlanned };
 
 struct NodeConfig {
   std::string name;
@@ -29,7 +30,8 @@ struct NodeConfig {
   std::string api_scheme;        // "http", "https", or empty if `api` was written without one.
   std::string api_url;           // Where clients reach the API, such as a reverse proxy. Empty: at `api`.
   std::uint32_t traffic_weight =
-      1;  // An orbital node's traffic relative to the others, for balancing gateways.
+      1;                    // An orbital node's traffic relative to the others, for balancing gateways.
+  bool is_removed = false;  // See removed_node.h.
 
   bool serves_tls() const;          // By default, unless `api` is a loopback address.
   std::string get_api_url() const;  // Without a trailing slash.
@@ -82,7 +84,7 @@ struct ClusterConfig {
   const NodeConfig* find_node(NodeId id) const;             // Null if absent. Binary search.
   const NodeConfig& get_node(NodeId id) const;              // Throws kNotFound.
   const NodeConfig& get_node(std::string_view name) const;  // Ignores letter case. Throws kNotFound.
-  std::vector<NodeId> list_nodes(Role role) const;
+  std::vector<NodeId> list_nodes(Role role) const;          // Without removed ground nodes.
   const LinkConfig* find_link(NodeId from, NodeId to) const;
   const std::string& get_peer_address(NodeId from,
                                       NodeId to) const;  // Where `from` sends datagrams for `to`.

@@ -78,19 +78,34 @@ Path get_authority_path(const ClusterConfig& cluster) { return cluster.key_direc
 
 Path get_payload_keys_path(const ClusterConfig& cluster) { return cluster.key_directory / "payload_keys"; }
 
+Path get_fleet_secret_path(const ClusterConfig& cluster) {
+  return cluster.key_directory / "fleet_secret_key";
+}
+
+Path get_fleet_document_path(const ClusterConfig& cluster) {
+  return cluster.key_directory / "fleet_document";
+}
+
+bool needs_public_key(const ClusterConfig& cluster, const NodeConfig& node, const NodeConfig& peer) {
+  return node.role != Role::kOrbital || peer.role != Role::kOrbital || cluster.has_crosslinks() ||
+         node.id == peer.id;
+}
+
 KeyPaths get_key_paths(const ClusterConfig& cluster, const NodeConfig& node) {
   const Path directory = cluster.key_directory / node.name;
   return {directory / "secret_keys",         directory / "public_keys", directory / "api_token",
           directory / "api_certificate.pem", directory / "api_key.pem", directory / "api_ca.pem",
-          directory / "payload_keys"};
+          directory / "payload_keys",        directory / "fleet_key",   directory / "fleet_state"};
+}
+
+std::string format_key_record(const KeyRecord& record) {
+  return fmt::format("{} {} {}\n", record.node, kStateNames.at(static_cast<std::size_t>(record.state)),
+                     format_hex(record.key));
 }
 
 std::string format_key_records(const std::vector<KeyRecord>& records) {
   std::string text = fmt::format("{}\n", kFormatLine);
-  for (const KeyRecord& record : records) {
-    text += fmt::format("{} {} {}\n", record.node, kStateNames.at(static_cast<std::size_t>(record.state)),
-                        format_hex(record.key));
-  }
+  for (const KeyRecord& record : records) text += format_key_record(record);
   return text;
 }
 
@@ -144,6 +159,13 @@ KeySet load_key_set(const ClusterConfig& cluster, const NodeConfig& node) {
                 "node, or the id changed since `obt keygen`",
                 path.string(), node.name, node.id);
   }
+  const Path fleet_key_path = get_key_paths(cluster, node).fleet_key;
+  if (std::error_code error; std::filesystem::exists(fleet_key_path, error)) {
+    const std::vector<KeyRecord> fleet_keys = read_key_records(fleet_key_path);
+    if (fleet_keys.size() != 1)
+      throw Error(ErrorCode::kInvalidArgument, "{} must hold exactly one key", fleet_key_path.string());
+    keys.fleet_key = fleet_keys.front().key;
+  }
   if (node.role == Role::kArchive) {
     keys.payload_keys =
         load_payload_keys(get_key_paths(cluster, node).payload_keys, keys.list_public_keys(kPayloadKeyOwner));
@@ -167,7 +189,7 @@ void sync_key_files(FileSystem& file_system, const ClusterConfig& cluster, const
   const KeyPaths paths = get_key_paths(cluster, node);
   try {
     for (const Path& path : {paths.secret_keys, paths.public_keys, paths.api_token, paths.api_certificate,
-                             paths.api_key, paths.payload_keys}) {
+                             paths.api_key, paths.payload_keys, paths.fleet_key}) {
       if (file_system.get_status(path))
         file_system.open_file(path, OpenMode::kRead, CacheMode::kBuffered)->sync_data();
     }

@@ -25,11 +25,19 @@ struct KeyPaths {
   Path api_key;
   Path api_authority;  // A copy of get_authority_path().
   Path payload_keys;   // Gateways only: a copy of get_payload_keys_path().
+  Path fleet_key;      // The public half.
+  Path fleet_state;    // The node writes it: see Membership.
 };
 
 KeyPaths get_key_paths(const ClusterConfig& cluster, const NodeConfig& node);
 Path get_authority_path(const ClusterConfig& cluster);  // The certificate that API clients trust.
 Path get_payload_keys_path(const ClusterConfig& cluster);
+Path get_fleet_secret_path(const ClusterConfig& cluster);
+Path get_fleet_document_path(
+    const ClusterConfig& cluster);  // The last one that `obt fleet apply` has signed.
+// Orbital nodes need each other's keys only for crosslinks.
+bool needs_public_key(const ClusterConfig& cluster, const NodeConfig& node, const NodeConfig& peer);
+std::string format_key_record(const KeyRecord& record);
 std::string format_key_records(const std::vector<KeyRecord>& records);
 KeyId compute_public_keys_id(const std::vector<KeyRecord>& records);  // A digest of a public_keys file.
 

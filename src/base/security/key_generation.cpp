@@ -15,10 +15,36 @@ namespace {
 
 using std::filesystem::perms;
 
+// In a smaller fleet every list has every node, so enabling crosslinks needs no new files.
+constexpr std::size_t kMaximumNodeCountForCompleteLists = 128;
+
+enum class ListUpdate { kAll, kMissing };
+
 KeySeed draw_secret() {
   KeySeed secret;
   randombytes_buf(secret.data(), secret.size());
   return secret;
+}
+
+std::string format_public_keys(NodeId node, const std::vector<KeyRecord>& secrets) {
+  std::string text;
+  for (const KeyRecord& secret : secrets) {
+    const bool is_public = secret.state == KeyState::kRetired;
+    text += format_key_record(
+        {node, secret.state, is_public ? secret.key : KeyPair(secret.key).get_public_key()});
+  }
+  return text;
+}
+
+// For a member that has generated its active key itself.
+std::string format_rotated_keys(const FleetMember& member) {
+  std::string text;
+  for (const PublicKey& key : member.identity.keys)
+    text +=
+        format_key_record({member.identity.id, text.empty() ? KeyState::kActive : KeyState::kStaged, key});
+  for (const PublicKey& key : member.details.retired_keys)
+    text += format_key_record({member.identity.id, KeyState::kRetired, key});
+  return text;
 }
 
 class KeyDirectory {
@@ -31,13 +57,13 @@ class KeyDirectory {
     if (present_node == cluster_.nodes.end()) return;
     const Path path = get_key_paths(cluster_, *present_node).public_keys;
     if (!has_content(path)) return;
-    std::size_t listed_count = 0, missing_count = 0;
+    std::size_t missing_count = 0;
     for (const KeyRecord& record : read_key_records(path)) {
       const NodeConfig* node = cluster_.find_node(record.node);
-      if (!node || record.state != KeyState::kActive) continue;
-      ++listed_count;
-      if (!has_key(*node)) ++missing_count;
+      if (node && record.state == KeyState::kActive && !has_key(*node)) ++missing_count;
     }
+    const std::size_t listed_count =
+        missing_count + std::ranges::count_if(cluster_.nodes, [&](auto& node) { return has_key(node); });
     if (2 * missing_count <= listed_count) return;
     throw Error(ErrorCode::kInvalidArgument,
                 "{} lacks the secret keys of {} of the {} nodes that already have keys; run `obt keygen` on "
@@ -70,6 +96,25 @@ class KeyDirectory {
     write_private_file(path, format_key_records(records));
   }
 
+  KeyPair ensure_fleet_key() {
+    const Path path = get_fleet_secret_path(cluster_);
+    if (!has_content(path)) {
+      if (has_content(get_fleet_document_path(cluster_))) {
+        throw Error(ErrorCode::kNotFound, "{} is missing, and the fleet accepts no other key: restore it",
+                    path.string());
+      }
+      write_private_file(path, format_key_records({{kNoNode, KeyState::kActive, draw_secret()}}));
+      commit_files();
+    }
+    return KeyPair(read_secret_keys(path).front().key);
+  }
+
+  void update_fleet_keys() {
+    const std::string text =
+        format_key_records({{kNoNode, KeyState::kActive, ensure_fleet_key().get_public_key()}});
+    for (const NodeConfig& node : cluster_.nodes) update_file(get_key_paths(cluster_, node).fleet_key, text);
+  }
+
   void edit_payload_keys(const std::function<bool(std::vector<KeyRecord>&)>& edit) {
     const Path path = get_payload_keys_path(cluster_);
     std::vector<KeyRecord> records = read_secret_keys(path);
@@ -99,21 +144,23 @@ class KeyDirectory {
   }
 
   // Returns whether any node's list changed. Writes nothing unless every secret is readable.
-  bool update_public_keys() {
+  bool update_public_keys(ListUpdate update = ListUpdate::kAll) {
     commit_files();
-    std::vector<KeyRecord> records;
+    const FleetDocument document = read_fleet_document(cluster_);
+    std::vector<std::string> issued_lines, current_lines;  // By the index of the node.
     for (const NodeConfig& node : cluster_.nodes) {
-      for (const KeyRecord& secret : read_secret_keys(cluster_, node)) {
-        const bool is_public = secret.state == KeyState::kRetired;
-        records.push_back(
-            {node.id, secret.state, is_public ? secret.key : KeyPair(secret.key).get_public_key()});
-      }
+      const std::vector<KeyRecord> secrets = read_secret_keys(cluster_, node);
+      issued_lines.push_back(format_public_keys(node.id, secrets));
+      const FleetMember* member = document.find_member(node.id);
+      const bool has_rotated = member != nullptr && !member->identity.is_removed &&
+                               member->identity.keys != std::vector{member->details.issued_key} &&
+                               secrets.size() == 1 &&
+                               member->details.issued_key == KeyPair(secrets.front().key).get_public_key();
+      current_lines.push_back(has_rotated ? format_rotated_keys(*member) : issued_lines.back());
     }
     ensure_payload_keys();
     commit_files();
     const std::vector<KeyRecord> payload_keys = read_secret_keys(get_payload_keys_path(cluster_));
-    records.insert(records.begin(),
-                   {kPayloadKeyOwner, KeyState::kActive, KeyPair(payload_keys.front().key).get_public_key()});
     bool has_changed = false;
     for (const NodeConfig& node : cluster_.nodes) {
       if (node.role == Role::kArchive)
@@ -121,9 +168,20 @@ class KeyDirectory {
             update_file(get_key_paths(cluster_, node).payload_keys, format_key_records(payload_keys));
     }
     commit_files();  // A gateway refuses a list whose payload key it lacks.
-    const std::string text = format_key_records(records);
-    for (const NodeConfig& node : cluster_.nodes)
-      has_changed |= update_file(get_key_paths(cluster_, node).public_keys, text);
+    const std::string first_lines = format_key_records(
+        {{kPayloadKeyOwner, KeyState::kActive, KeyPair(payload_keys.front().key).get_public_key()}});
+    for (const NodeConfig& node : cluster_.nodes) {
+      const Path path = get_key_paths(cluster_, node).public_keys;
+      if (update == ListUpdate::kMissing && has_content(path)) continue;
+      std::string text = first_lines;
+      for (std::size_t index = 0; index < cluster_.nodes.size(); ++index) {
+        const NodeConfig& peer = cluster_.nodes[index];
+        if (cluster_.nodes.size() <= kMaximumNodeCountForCompleteLists ||
+            needs_public_key(cluster_, node, peer))
+          text += peer.id == node.id ? issued_lines[index] : current_lines[index];
+      }
+      has_changed |= update_file(path, text);
+    }
     commit_files();
     return has_changed;
   }
@@ -225,12 +283,45 @@ std::size_t generate_missing_keys(const ClusterConfig& cluster) {
   directory.check_completeness();
   std::size_t created_count = 0;
   for (const NodeConfig& node : cluster.nodes) created_count += directory.create_missing_secrets(node);
-  directory.update_public_keys();
+  const bool has_document = file_system.get_status(get_fleet_document_path(cluster)).has_value();
+  directory.update_public_keys(has_document ? ListUpdate::kMissing : ListUpdate::kAll);
+  directory.update_fleet_keys();
   for (const NodeConfig& node : cluster.nodes) {
     if (node.serves_tls()) directory.update_certificate(node);
   }
   directory.commit_files();
   return created_count;
+}
+
+KeyPair ensure_fleet_key(const ClusterConfig& cluster) { return KeyDirectory(cluster).ensure_fleet_key(); }
+
+IssuedKeys read_issued_keys(const ClusterConfig& cluster, const NodeConfig& node) {
+  IssuedKeys issued;
+  for (const KeyRecord& record : read_secret_keys(cluster, node)) {
+    if (record.state == KeyState::kRetired) {
+      issued.retired_keys.push_back(record.key);
+    } else {
+      issued.keys.emplace_back(record.key);
+    }
+  }
+  return issued;
+}
+
+FleetDocument read_fleet_document(const ClusterConfig& cluster) {
+  PosixFileSystem file_system;
+  const Path path = get_fleet_document_path(cluster);
+  try {
+    return file_system.get_status(path) ? decode_fleet_document(read_whole_file(file_system, path))
+                                        : FleetDocument();
+  } catch (const Error& error) {
+    throw Error(error.get_code(), "{}: {}. Delete it; `obt fleet apply` then continues from the node's copy",
+                path.string(), error.what());
+  }
+}
+
+void write_fleet_document(const ClusterConfig& cluster, const FleetDocument& document) {
+  PosixFileSystem file_system;
+  replace_file_durably(file_system, get_fleet_document_path(cluster), encode_fleet_document(document));
 }
 
 RotationStep rotate_keys(const ClusterConfig& cluster, const DistributionChecker& check_distribution) {

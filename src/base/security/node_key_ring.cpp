@@ -20,13 +20,13 @@ KeyPair derive_seeded_key_pair(NodeId node, std::uint64_t seed) {
   return KeyPair(key_seed);
 }
 
+}  // namespace
+
 bool is_signed_by_any(const std::vector<PublicKey>& keys, ByteView message, const Signature& signature) {
   return std::ranges::any_of(keys, [&](const PublicKey& key) {
     return crypto_sign_verify_detached(signature.data(), message.data(), message.size(), key.data()) == 0;
   });
 }
-
-}  // namespace
 
 KeyPair::KeyPair(const KeySeed& seed) {
   OBT_CHECK(sodium_init() >= 0);

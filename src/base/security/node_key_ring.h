@@ -18,6 +18,8 @@ inline constexpr NodeId kPayloadKeyOwner = kNoNode;
 
 inline KeyId derive_key_id(const PublicKey& key) { return {key[0], key[1], key[2], key[3]}; }
 
+bool is_signed_by_any(const std::vector<PublicKey>& keys, ByteView message, const Signature& signature);
+
 class KeyPair {
  public:
   explicit KeyPair(const KeySeed& seed);
@@ -40,6 +42,7 @@ struct KeySet {
   KeyId public_keys_id{};
   std::vector<KeyPair>
       payload_keys;  // Of a gateway: the active one, then all others that the archive has had.
+  std::optional<PublicKey> fleet_key;  // It signs the fleet document. Keys from release 0.4.0 lack it.
 };
 
 class NodeKeyRing final : public KeyRing {

@@ -205,6 +205,7 @@ void BundleReceiver::handle_invalid_signature(NodeId peer, const PayloadDescript
 }
 
 void BundleReceiver::accept_manifest(NodeId peer, const Manifest& manifest) {
+  if (context_.policy->defer_manifest(peer, manifest)) return;
   if (!is_pull_reply(manifest)) signals_.schedule_signal(peer, manifest.id);
   if (ledger_.find_entry(manifest.id) == nullptr) {
     if (context_.policy->is_released(manifest.id) || !has_room_for_entry(manifest.orbital_node)) return;

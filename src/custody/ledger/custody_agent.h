@@ -11,6 +11,14 @@
 
 namespace obt {
 
+// Exchanges identities with peers whose keys have changed.
+class IntroductionHandler {
+ public:
+  virtual ~IntroductionHandler() = default;
+  virtual void handle_unknown_key(NodeId peer) = 0;
+  virtual void handle_introduction(ByteView introduction) = 0;
+};
+
 class CustodyAgent final : private LinkClient {
  public:
   explicit CustodyAgent(NodeContext node_context);
@@ -31,6 +39,7 @@ class CustodyAgent final : private LinkClient {
   ClaimAuditor auditor{context, peers, router, ledger, claims};
   FlowTable flows{context, *link, router, ledger};
   RelayStatistics relays;
+  IntroductionHandler* introductions = nullptr;
   NeighborClient* neighbor_client = nullptr;  // An orbital node's role sets it.
 
  private:
@@ -60,6 +69,12 @@ class CustodyAgent final : private LinkClient {
     context.link_obstacles.set_mismatch(peer, mismatch);
   }
   NeighborClient* get_neighbor_client() override { return neighbor_client; }
+  void handle_unknown_key(NodeId peer) override {
+    if (introductions != nullptr) introductions->handle_unknown_key(peer);
+  }
+  void handle_introduction(ByteView introduction) override {
+    if (introductions != nullptr) introductions->handle_introduction(introduction);
+  }
   void handle_pass_grants(const PassGrants& grants) override {
     context.link_obstacles.set_pass_grants(grants);
   }

@@ -14,6 +14,8 @@ class CustodyPolicy {
   // Both are asked only about a transfer that is not released, and that may travel from `peer` to this node.
   virtual bool admit_manifest(const Manifest& manifest) = 0;
   virtual bool admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) = 0;
+  // With true, the policy has taken the manifest, and passes it to the BundleReceiver again later.
+  virtual bool defer_manifest(NodeId /*peer*/, const Manifest& /*manifest*/) { return false; }
   virtual bool is_released(const TransferId& id) const = 0;
   // Precedes the reply to a query about `ids`. It may call back later, but must do so soon.
   virtual void prepare_reply(const std::vector<TransferId>& /*ids*/, const std::function<void()>& callback) {

@@ -71,6 +71,7 @@ void SignalSender::send_status(NodeId peer, std::uint64_t processed_work_count) 
   status.handover_delay = peers_.get_handover_delay(context_.self);
   status.has_failed_disk = peers_.has_failed_disk(context_.self);
   status.uses_plan_requests = true;
+  if (!context_.is_orbital(context_.self)) status.fleet_version = context_.fleet_version;
   context_.policy->complete_status(peer, status);
   router_.send_message(peer, status, std::min(kPiggybackDelay, peers_.get_state_age(peer)));
 }
@@ -111,8 +112,9 @@ std::map<NodeId, Duration> SignalSender::measure_silences(std::span<const NodeId
   std::map<NodeId, Duration> silences;
   for (const NodeId node : nodes) {
     if (peers_.can_signal(node)) continue;
+    const NodeConfig* config = context_.cluster.find_node(node);
     const bool is_decommissioned =
-        context_.cluster.find_node(node) == nullptr || context_.policy->is_decommissioned(node);
+        config == nullptr || config->is_removed || context_.policy->is_decommissioned(node);
     silences[node] = is_decommissioned ? Duration::max() : peers_.get_observed_silence(node);
   }
   return silences;

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/endian/conversion.hpp>
+
+#include "base/security/keyed_hash.h"
 #include "custody/store/node_records.h"
 
 namespace obt {
@@ -51,6 +54,16 @@ DiskMonitor::DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& 
 
 DiskState DiskMonitor::get_state() const {
   return {history_.disk_id, context_.boot_id, context_.store.get_integrity().get_position()};
+}
+
+std::uint64_t DiskMonitor::compute_history_tag() const {
+  const Bytes last_loss = history_.losses.empty() ? Bytes() : encode_tagged(history_.losses.back().state);
+  return boost::endian::load_big_u64(
+      compute_keyed_hash<MessageTag>({}, {history_.disk_id, last_loss}).data());
+}
+
+bool DiskMonitor::is_boot_checked() const {
+  return std::ranges::any_of(witnesses_, [](const auto& entry) { return entry.second.knows_boot; });
 }
 
 void DiskMonitor::record_revocation() {

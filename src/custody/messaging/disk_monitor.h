@@ -37,6 +37,10 @@ class DiskMonitor {
     return std::ranges::any_of(history_.losses,
                                [this](const auto& loss) { return loss.state.disk_id != history_.disk_id; });
   }
+  // It changes with the disk, and when a witness shows that the disk lacks a state.
+  std::uint64_t compute_history_tag() const;
+  bool is_boot_checked()
+      const;                 // Whether a witness has compared this process's disk with the last that it knew.
   void record_revocation();  // Witnesses then recognize an earlier copy of this disk.
 
  private:

@@ -53,7 +53,12 @@ enum class MessageType {
   kShardListRequest,
   kShardListPage,
   kGatewayCall,
-  kMaximum = kGatewayCall,
+  kFleetRequest,
+  kFleetReply,
+  kScopeStatement,
+  kScopeReply,
+  kWitnessMessage,
+  kMaximum = kWitnessMessage,
 };
 
 inline constexpr std::size_t kMaximumIdsPerMessage = 512;
@@ -144,11 +149,14 @@ struct PeerStatus {
   // From a gateway that lacks space. A station that is short of storage repeats those of `gateway` to orbit.
   std::vector<PausedPushes> paused_pushes;
   bool is_spilling_slowly = false;  // From a gateway: its store, and no backhaul, delays its acknowledgments.
+  std::uint64_t fleet_version = 0;
+  std::uint64_t scope_generation = 0;  // From a gateway to a station. See custody_scope.h.
 
   OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
              replication_rate, processed_work_count, service, plan_signature_id, has_unsigned_plan,
              is_draining, lacks_pull_storage, decommissions, returned_nodes, unreachable_stations,
-             has_failed_disk, paused_pushes, uses_plan_requests, is_spilling_slowly, handover_delay)
+             has_failed_disk, paused_pushes, uses_plan_requests, is_spilling_slowly, handover_delay,
+             fleet_version, scope_generation)
 };
 
 struct StatusRequest {

@@ -36,6 +36,8 @@ struct NodeContext : LinkEnvironment {
   CustodyListener* listener = &CustodyListener::get_null_listener();  // The role may set it too.
   CustodyCounters counters;
   LinkObstacles link_obstacles;
+  std::uint64_t fleet_version = 0;  // Of the node's fleet document, or 0.
+  Bytes key_proposal;               // An encoded KeyProposal, while that document requests one.
 
   MonotonicTime get_time() const { return loop.get_time(); }
   WallTime get_wall_time() const { return loop.get_wall_time(); }

@@ -111,7 +111,7 @@ Duration PeerTable::get_state_age(NodeId peer) const {
 std::vector<NodeId> PeerTable::list_other_ground_nodes() const {
   std::vector<NodeId> nodes;
   for (const NodeConfig& node : context_.cluster.nodes) {
-    if (node.role != Role::kOrbital && node.id != context_.self) nodes.push_back(node.id);
+    if (node.role != Role::kOrbital && node.id != context_.self && !node.is_removed) nodes.push_back(node.id);
   }
   return nodes;
 }

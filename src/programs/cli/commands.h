@@ -19,6 +19,7 @@ void register_watch_command(Command root);
 void register_advise_command(Command root);
 void register_init_command(Command root);
 void register_node_commands(Command root);
+void register_fleet_commands(Command root);
 void register_retention_commands(Command root);
 void register_standby_commands(Command root);
 void register_token_commands(Command root);

@@ -29,6 +29,8 @@ Json generate_keys(const GlobalOptions& global_options, const ClusterConfig& clu
   const std::size_t created_count = generate_missing_keys(cluster);
   std::string message = fmt::format("Created keys for {} of {} nodes in {}.", created_count,
                                     cluster.nodes.size(), cluster.key_directory.string());
+  if (std::filesystem::exists(get_fleet_document_path(cluster)))
+    message += "\nCopy each new directory to its own node, and run `obt fleet apply`.";
   // Any other store may be a mount point, or belong to another machine.
   if (!cluster.archive.id && created_count == cluster.nodes.size() && cluster.archive.is_relative_path) {
     message +=
@@ -41,24 +43,25 @@ Json generate_keys(const GlobalOptions& global_options, const ClusterConfig& clu
 
 Json update_keys(const GlobalOptions& global_options, const KeygenOptions& options) {
   const ClusterConfig cluster = global_options.load_cluster();
-  constexpr std::string_view kDistribute = "Copy each node's key directory to it and send it SIGHUP.";
+  const std::string distribute =
+      std::string("Copy each node's key directory to it and send it SIGHUP.") +
+      (std::filesystem::exists(get_fleet_document_path(cluster)) ? " Run `obt fleet apply`." : "");
   const auto check_distribution = [&](KeyState state) {
     if (!options.is_forced) check_distributed_keys(cluster, state);
   };
   if (options.should_retire) {
     return {{"step", "retired"},
             {"message", fmt::format("Retired {} previous keys. {}",
-                                    retire_previous_keys(cluster, check_distribution), kDistribute)}};
+                                    retire_previous_keys(cluster, check_distribution), distribute)}};
   }
   if (!options.should_rotate) return generate_keys(global_options, cluster);
   if (rotate_keys(cluster, check_distribution) == RotationStep::kStaged) {
     return {
         {"step", "staged"},
-        {"message", fmt::format("Staged new keys. {} Then run `obt keygen --rotate` again.", kDistribute)}};
+        {"message", fmt::format("Staged new keys. {} Then run `obt keygen --rotate` again.", distribute)}};
   }
-  return {
-      {"step", "activated"},
-      {"message", fmt::format("Activated the new keys. {} Then run `obt keygen --retire`.", kDistribute)}};
+  return {{"step", "activated"},
+          {"message", fmt::format("Activated the new keys. {} Then run `obt keygen --retire`.", distribute)}};
 }
 
 ExitStatus run_serve(const GlobalOptions& global_options, const ServeOptions& options) {
@@ -85,7 +88,7 @@ ExitStatus run_serve(const GlobalOptions& global_options, const ServeOptions& op
 void register_keygen(Command command) {
   const auto options = std::make_shared<KeygenOptions>();
   command.add_flag("--rotate", &options->should_rotate,
-                   "Take the next step of a key rotation: stage, then activate");
+                   "Take the next step of a rotation by files: stage, then activate");
   command.add_flag("--retire", &options->should_retire, "End a rotation: stop accepting the previous keys");
   command.add_flag(
       "--force", &options->is_forced,

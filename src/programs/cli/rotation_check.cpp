@@ -5,6 +5,7 @@
 
 #include "api/client.h"
 #include "base/core/parallel_jobs.h"
+#include "base/security/key_generation.h"
 
 namespace obt {
 namespace {
@@ -14,12 +15,18 @@ constexpr int kCheckConnectionCount = 128;
 class DistributionCheck {
  public:
   DistributionCheck(const ClusterConfig& cluster, KeyState state) : cluster_(cluster), state_(state) {
-    const std::vector<KeyRecord> records =
-        read_key_records(get_key_paths(cluster, cluster.nodes.front()).public_keys);
-    public_keys_id_ = format_hex(compute_public_keys_id(records));
-    for (const KeyRecord& record : records) {
-      if (record.state == state && record.node != kPayloadKeyOwner)
-        pending_nodes_[cluster.get_node(record.node).name] = {format_hex(derive_key_id(record.key))};
+    const FleetDocument document = read_fleet_document(cluster);
+    fleet_version_ = get_fleet_version_number(document.header.version);
+    for (const NodeConfig& node : cluster.nodes) {
+      const std::vector<KeyRecord> records = read_key_records(get_key_paths(cluster, node).public_keys);
+      for (const KeyRecord& record : records) {
+        if (record.node != node.id || record.state != state) continue;
+        pending_nodes_[node.name] = {format_hex(derive_key_id(record.key)),
+                                     format_hex(compute_public_keys_id(records))};
+        const FleetMember* member = document.find_member(node.id);
+        is_document_current_ &=
+            member != nullptr && std::ranges::count(member->identity.keys, record.key) > 0;
+      }
     }
   }
 
@@ -47,6 +54,7 @@ class DistributionCheck {
  private:
   struct PendingNode {
     std::string expected_key_id;
+    std::string expected_public_keys_id;
     std::string finding;
   };
 
@@ -72,10 +80,15 @@ class DistributionCheck {
     const bool has_own_key = key_id == node.expected_key_id ||
                              (state_ == KeyState::kStaged && accepted_ids.contains(node.expected_key_id));
     const std::string public_keys_id = report.value("public_keys_id", "");
+    const std::uint64_t fleet_version = report.value("fleet_version", 0);
+    const bool has_peer_keys = fleet_version > 0 ? is_document_current_ && fleet_version == fleet_version_
+                                                 : public_keys_id == node.expected_public_keys_id;
     // A node that was added during the rotation has keys that are newer than this node's own.
     if (report.value("state", "") == "out_of_service" ||
-        (has_own_key && (state_ == KeyState::kActive || public_keys_id == public_keys_id_))) {
+        (has_own_key && (state_ == KeyState::kActive || has_peer_keys))) {
       pending_nodes_.erase(entry);
+    } else if (fleet_version > 0 && (has_own_key || !is_document_current_)) {
+      node.finding = "it lacks a fleet document with the new keys; run `obt fleet apply`";
     } else if (has_own_key) {
       node.finding = public_keys_id.empty()
                          ? "its version of obt does not report whether it has its peers' keys"
@@ -89,7 +102,8 @@ class DistributionCheck {
 
   const ClusterConfig& cluster_;
   const KeyState state_;
-  std::string public_keys_id_;
+  std::uint64_t fleet_version_ = 0;
+  bool is_document_current_ = true;
   std::mutex mutex_;
   std::map<std::string, PendingNode> pending_nodes_;
 };

@@ -73,6 +73,7 @@ void print_status_text(ApiClient& client, const StatusOptions& options) {
   if (const Json nodes = page.value("nodes", Json::array()); !nodes.empty()) {
     const bool is_listed = options.lists_nodes || nodes.size() <= kMaximumDefaultNodeCount;
     fmt::print("\n{}", is_listed ? format_node_table(nodes, page["time"]) : format_node_digest(nodes));
+    fmt::print("{}", format_fleet_state(page));
   }
   fmt::print("{}", format_problems(page.value("problems", Json::array())));
   if (const Json steps = page.value("group_steps", Json::array()); !steps.empty())

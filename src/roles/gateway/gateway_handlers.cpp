@@ -28,7 +28,7 @@ void GatewayRole::register_handlers() {
   rpc_.add_handler<ForwardedRequestList>(
       std::bind_front(&RequestForwarder::handle_request_list, &forwarder_));
 
-  serve_survey_queries(agent_.context, router, agent_.ledger);
+  serve_survey_queries(agent_.context, router, agent_.ledger, scopes_.get_keeper());
 
   agent_.context.listener = this;
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
@@ -97,6 +97,7 @@ void GatewayRole::handle_contact_change(NodeId peer, ContactState state) {
   eta_corrector_.handle_contact_change();
   if (state == ContactState::kOpen) decommissions_.handle_node_heard(peer);
   failures_.handle_contact_change();
+  scopes_.handle_contact_change(peer, state);
   survey_.handle_contact_change(peer);
   if (!agent_.context.is_gateway(peer)) return;
   rpc_.handle_contact_change(peer);
@@ -117,14 +118,23 @@ void GatewayRole::handle_ownership_change() {
 
 void GatewayRole::handle_decommission_change() {
   failures_.evaluate_all_entries();
-  survey_.handle_decommission_change();
+  scopes_.schedule_refresh();
+  survey_.handle_member_change();
   publication_.refresh_logs();
   agent_.signals.broadcast_status();
   pulls_.handle_decommission_change();
 }
 
+// A removed node counts as decommissioned.
+void GatewayRole::handle_cluster_change() {
+  const auto count = std::ranges::count_if(agent_.context.cluster.nodes, &NodeConfig::is_removed);
+  std::exchange(removed_node_count_, count) != count ? handle_decommission_change()
+                                                     : survey_.handle_member_change();
+}
+
 void GatewayRole::handle_new_epoch() {
   publication_.get_recovery().start_recovery();
+  scopes_.schedule_refresh();
   reconciler_.handle_new_epoch();
   pulls_.read_logs();
   shard_indexer_.repeat_indexing();
@@ -168,6 +178,7 @@ void GatewayRole::handle_final_notice(const MessageOrigin& origin, const FinalNo
 }
 
 void GatewayRole::handle_store_obstacle() {
+  scopes_.schedule_refresh();
   statuses_.schedule_updates();
   if (!archive_monitor_.get_obstacle()) pulls_.read_logs();  // Other gateways have appended meanwhile.
 }

@@ -22,8 +22,10 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
                    *archive.get_object_store(), *this),
       decommissions_(agent_.context, agent_.peers, agent_.router, command_log_, *archive.get_object_store(),
                      [this] { handle_decommission_change(); }),
-      survey_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.receiver, decommissions_,
-              services.disk_monitor, std::bind_front(&ChainService::handle_wait_change, &chains_)),
+      scopes_(agent_, services.disk_monitor, services.file_plan, *archive.get_object_store(),
+              archive_monitor_, decommissions_),
+      survey_(agent_, decommissions_, scopes_, sources_.get_summaries(), services.disk_monitor,
+              std::bind_front(&ChainService::handle_wait_change, &chains_)),
       vanished_files_(agent_.context.loop, agent_.context.problems, {catalog_, archive.get_object_store()},
                       agent_.context.cluster.get_node(agent_.context.self).name),
       store_mirror_(services, archive.get_object_store(), sources_.get_summaries(),
@@ -123,6 +125,7 @@ void GatewayRole::complete_status(NodeId peer, PeerStatus& status) const {
   status.service = command_log_.get_service(agent_.context.get_name(peer), peer);
   std::ranges::copy(eta_corrector_.get_unreachable_stations(),
                     std::back_inserter(status.unreachable_stations));
+  status.scope_generation = scopes_.get_generation();
   status.decommissions = decommissions_.list_notices();
 }
 

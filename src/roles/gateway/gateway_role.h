@@ -63,6 +63,7 @@ class GatewayRole final : public TransferEndpoint,
   std::vector<NodeSummary> list_summaries() const override;
   StationOutages list_station_outages() const override { return eta_corrector_.list_station_outages(); }
   bool is_out_of_service(NodeId node) const override { return decommissions_.is_out_of_service(node); }
+  void handle_cluster_change() override;
   bool is_catching_up() const override { return publication_.is_catching_up() || !pulls_.has_read_logs(); }
 
  private:
@@ -126,6 +127,7 @@ class GatewayRole final : public TransferEndpoint,
   void handle_entry_release(const CustodyEntry& entry) override;
   void handle_peer_status(NodeId peer, const PeerStatus& status) override {
     decommissions_.handle_peer_status(peer, status);
+    scopes_.handle_peer_status(peer, status);
   }
   void handle_pause_change() override { owner_scan_.start(); }
   void handle_disk_failure_change() override { failures_.evaluate_all_entries(); }
@@ -198,6 +200,9 @@ class GatewayRole final : public TransferEndpoint,
                             decommissions_,
                             [this] { return is_catalog_current(); },
                             std::bind_front(&GatewayRole::handle_failure_change, this)};
+  std::ptrdiff_t removed_node_count_ =
+      std::ranges::count_if(agent_.context.cluster.nodes, &NodeConfig::is_removed);
+  ScopeRegistry scopes_;
   GroundSurvey survey_;
   VanishedFileMonitor vanished_files_;
   MirrorDriver store_mirror_;

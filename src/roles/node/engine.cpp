@@ -17,6 +17,7 @@
 #include "roles/common/command_checks.h"
 #include "roles/common/plan_issuer.h"
 #include "roles/gateway/gateway_role.h"
+#include "roles/node/fleet/fleet_distributor.h"
 #include "roles/node/heap_prefaulter.h"
 #include "roles/node/transmit_inhibit.h"
 #include "roles/node/write_watchdog.h"
@@ -84,6 +85,7 @@ class NodeEngine final : public Engine, private ArchiveListener {
     agent_.context.policy = role_.get();
     report_stranded_transfers(agent_.context, agent_.ledger);
     start_plan_exchange(environment);
+    start_fleet_exchange(environment);
     handle_plan_change();
     plans_.change_observers.add_observer(std::bind_front(&NodeEngine::handle_plan_change, this));
     store_->get_integrity().start_scrubbing(std::bind_front(&NodeEngine::handle_scrub_result, this));
@@ -150,6 +152,10 @@ class NodeEngine final : public Engine, private ArchiveListener {
     if (!plan_issuer_) throw make_role_error("plan load", "an archive node");
     plan_issuer_->load_plan(plan, callback);
   }
+  void load_fleet_document(SharedFleetDocument document, EventLoop::Completion completion) override {
+    if (agent_.context.is_orbital(agent_.context.self)) throw make_role_error("fleet apply", "a ground node");
+    fleet_.value().load_document(std::move(document), std::move(completion));
+  }
   std::shared_ptr<PayloadReader> open_payload(const TransferId& id, const Content& content) override {
     const std::uint64_t held_bytes = agent_.context.store.get_durable_ranges(id).count_bytes();
     if (held_bytes != content.payload_bytes) {
@@ -199,6 +205,8 @@ class NodeEngine final : public Engine, private ArchiveListener {
     request_gateway_contacts();
     agent_.peers.update_gateway_rankings();
     plan_distributor_.handle_cluster_change();
+    if (fleet_) fleet_->handle_cluster_change();
+    role_->handle_cluster_change();
     report_stranded_transfers(agent_.context, agent_.ledger);
   }
 
@@ -287,6 +295,7 @@ class NodeEngine final : public Engine, private ArchiveListener {
                                 environment.file_system,
                                 receipts_,
                                 disk_monitor_,
+                                *environment.initial_plan,
                                 archive_monitor_.get(),
                                 environment.use_ingest_threads ? count_encoder_threads() : 0,
                                 environment.filter_served_fragment,
@@ -344,6 +353,14 @@ class NodeEngine final : public Engine, private ArchiveListener {
     if (context.cluster.has_crosslinks() && context.is_orbital(context.self))
       agent_.link->set_crosslink_plan(plans_.get_local_plan()->get_relay_plan().crosslinks);
     if (plan_issuer_) plan_issuer_->update_problems();
+    role_->handle_plan_change(*plans_.get_local_plan());
+  }
+
+  void start_fleet_exchange(const EngineEnvironment& environment) {
+    if (environment.membership == nullptr) return;
+    fleet_.emplace(agent_, *environment.membership, environment.apply_membership);
+    agent_.peers.status_observers.add_observer(
+        [this](NodeId peer, const PeerStatus&) { fleet_->handle_peer_status(peer); });
   }
 
   void start_plan_exchange(const EngineEnvironment& environment) {
@@ -434,6 +451,7 @@ class NodeEngine final : public Engine, private ArchiveListener {
   PlanKeeper plans_;
   PlanDistributor plan_distributor_{agent_, plans_};
   std::optional<PlanIssuer> plan_issuer_;
+  std::optional<FleetDistributor> fleet_;
   TransmitInhibit inhibit_{agent_.context, *agent_.link};
   DiskMonitor disk_monitor_;
   HeapPrefaulter prefaulter_{agent_, plans_};

@@ -17,8 +17,10 @@
 namespace obt {
 
 class FleetReader;
+class Membership;
 class MirrorDriver;
 class PullUsageSurvey;
+struct FleetDocument;
 struct DataSetRequest;
 struct ShardListing;
 
@@ -39,6 +41,9 @@ struct EngineEnvironment {
   std::uint64_t directory_fingerprint = 0;  // It changes when the data directory is copied.
   OldDiskHandler handle_old_disk;           // Optional.
   FragmentFilter filter_served_fragment;    // Only in simulation.
+  // Without them, the node takes no fleet document. See MembershipHandler.
+  Membership* membership = nullptr;
+  std::function<std::vector<std::string>()> apply_membership;
 };
 
 inline constexpr std::size_t kMaximumProblemExampleCount = 50;
@@ -112,6 +117,9 @@ class Engine {
   // the fleet's plan, because neither the store nor a station is reachable.
   virtual void load_plan(const SharedPlan& plan,
                          const std::function<void(std::optional<std::uint64_t>)>& callback) = 0;
+  // Ground nodes only. `document` is verified. Completes with the error of storing it, if any.
+  virtual void load_fleet_document(std::shared_ptr<const FleetDocument> document,
+                                   EventLoop::Completion completion) = 0;
   // The payload of a pending transfer. Throws kNotFound unless this node holds all of it. Null if it is
   // empty.
   virtual std::shared_ptr<PayloadReader> open_payload(const TransferId& id, const Content& content) = 0;
@@ -134,7 +142,7 @@ class Engine {
   virtual void commit_changes(std::function<void()> callback) = 0;  // Calls back when they are durable.
   // Stops or resumes all transmissions on space links at once, and calls back when that is durable.
   virtual void set_inhibited(bool is_inhibited, std::function<void()> callback) = 0;
-  // Call it after nodes were added to the ClusterConfig that the environment refers to.
+  // Call it after the ClusterConfig or the keys that the environment refers to have changed.
   virtual void handle_cluster_change() = 0;
 
   virtual MirrorDriver* find_store_mirror() = 0;  // Null unless this is an archive node.

@@ -24,6 +24,7 @@ struct RoleServices {
   FileSystem& file_system;
   ReceiptKeeper& receipts;
   const DiskMonitor& disk_monitor;
+  const ContactPlan& file_plan;               // Valid only while the role is constructed.
   ArchiveMonitor* archive_monitor = nullptr;  // Gateways only.
   int encoder_thread_count = 0;
   FragmentFilter filter_served_fragment;
@@ -44,6 +45,8 @@ class NodeRole : public CustodyPolicy, public ArchiveListener {
   virtual StationOutages list_station_outages() const { return {}; }
   virtual bool is_catching_up() const { return false; }
   virtual PassLoad get_pass_load(NodeId /*peer*/) const { return {}; }  // Of an open space contact.
+  virtual void handle_cluster_change() {}
+  virtual void handle_plan_change(const ContactPlan& /*local_plan*/) {}
   virtual bool is_out_of_service(NodeId /*node*/) const { return false; }
 };
 

@@ -14,6 +14,7 @@
 #include "format/plan/plan_file.h"
 #include "roles/gateway/mirror/mirror_driver.h"
 #include "roles/node/data_permissions.h"
+#include "roles/node/fleet/member_resolution.h"
 #include "roles/node/known_nodes.h"
 #include "roles/node/known_payload_keys.h"
 #include "transport/link/ltp/plain_link_layer.h"
@@ -49,20 +50,25 @@ void check_nodes_retained(const ClusterConfig& current, const ClusterConfig& upd
   for (const NodeConfig& node : current.nodes) {
     const NodeConfig* successor = updated.find_node(node.id);
     if (successor == nullptr || successor->name != node.name || successor->role != node.role) {
-      throw Error(ErrorCode::kInvalidArgument, "removing node {} or changing its id or role needs a restart",
+      throw Error(ErrorCode::kInvalidArgument,
+                  "removing node {} or changing its id or role needs a restart, or `obt fleet apply`",
                   node.name);
     }
   }
 }
 
-// `obt keygen` lists every node, also an excluded one. So a peer that the file lacks keeps its keys.
-void reload_keys(NodeKeyRing& ring, KeySet keys, const ClusterConfig& cluster, const NodeConfig& self) {
+// `obt keygen` lists every peer, also an excluded one. So a peer that the file lacks keeps its keys. Returns
+// the first such peer.
+std::optional<NodeId> retain_missing_keys(const KeySet& previous, KeySet& keys, const ClusterConfig& cluster,
+                                          const NodeConfig& self) {
   std::map<NodeId, std::vector<PublicKey>> retained_keys;
   decltype(retained_keys) retired_keys;
   for (const NodeConfig& node : cluster.nodes) {
-    if (!keys.list_public_keys(node.id).empty() || ring.list_public_keys(node.id).empty()) continue;
-    retained_keys[node.id] = ring.list_public_keys(node.id);
-    retired_keys[node.id] = ring.list_retired_keys(node.id);
+    if (!needs_public_key(cluster, self, node) || !keys.list_public_keys(node.id).empty() ||
+        previous.list_public_keys(node.id).empty())
+      continue;
+    retained_keys[node.id] = previous.list_public_keys(node.id);
+    retired_keys[node.id] = previous.list_retired_keys(node.id);
   }
   const auto override_keys = [](auto& list_keys, const auto& overrides) {
     list_keys = [overrides, list_keys](NodeId node) {
@@ -71,13 +77,7 @@ void reload_keys(NodeKeyRing& ring, KeySet keys, const ClusterConfig& cluster, c
   };
   override_keys(keys.list_public_keys, retained_keys);
   override_keys(keys.list_retired_keys, retired_keys);
-  ring.replace_keys(std::move(keys));
-  if (retained_keys.empty()) return;
-  throw Error(ErrorCode::kInvalidArgument,
-              "{} lacks the key of node {}, which stays valid: the file is truncated, or that node's removal "
-              "needs a restart",
-              get_key_paths(cluster, self).public_keys.string(),
-              cluster.get_node(retained_keys.begin()->first).name);
+  return retained_keys.empty() ? std::nullopt : std::optional(retained_keys.begin()->first);
 }
 
 void check_transports_retained(const ClusterConfig& current, const ClusterConfig& updated, NodeId self) {
@@ -109,7 +109,9 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
       directory_lock_(lock_data_directory(file_system_, cluster, self_)),
       cluster_(std::move(cluster)),
       credentials_(load_api_credentials(cluster_, self_)),
-      keys_(load_keys_and_removed_nodes(file_system_, cluster_, self_)),
+      membership_(get_membership_files(cluster_, self_, file_system_, key_file_system_), cluster_, self,
+                  load_keys_and_removed_nodes(file_system_, cluster_, self_)),
+      keys_(resolve_initial_members()),
       trace_(options_.trace_path.empty() ? nullptr : std::make_unique<TraceFileWriter>(options_.trace_path)),
       link_threads_(cluster_, self, loop_, [this] {
         if (trace_) trace_->flush_events();
@@ -142,13 +144,30 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
                        self_.role == Role::kStation ? Path() : self_.data_directory / "catalog.sqlite"},
        .plan_file_errors = initial_plan.errors,
        .directory_fingerprint = read_change_stamp(self_.data_directory / "node_id"),
-       .handle_old_disk = [this](const BootId& boot_id) {
-         tokens_.revoke_restored_tokens(format_hex(boot_id));
-       }});
+       .handle_old_disk =
+           [this](const BootId& boot_id) { tokens_.revoke_restored_tokens(format_hex(boot_id)); },
+       .membership = &membership_,
+       .apply_membership = std::bind_front(&NodeRuntime::apply_membership, this)});
   if (trace_) loop_.set_iteration_handler([this] { trace_->flush_events(); });
   loop_.watch_descriptor(signals_.get_descriptor(), [this] { handle_signal(); });
   link_threads_.start_threads();
   if (archive_) poll_archive_id();
+}
+
+KeySet NodeRuntime::resolve_initial_members() {
+  cluster_ = resolve_members(std::move(cluster_), membership_, self_.id);
+  return membership_.resolve_keys(cluster_);
+}
+
+std::vector<std::string> NodeRuntime::apply_membership() {
+  MemberUpdate update = update_members(cluster_, membership_, self_.id);
+  apply_configuration(std::move(update.cluster), credentials_);
+  return std::move(update.deferred_changes);
+}
+
+SharedFleetDocument NodeRuntime::get_fleet_document() {
+  return call_engine<SharedFleetDocument>(
+      [this](Engine&, const auto& callback) { callback(membership_.get_document()); });
 }
 
 // A gateway that was started before `obt archive format` continues once its cluster file has the id.
@@ -235,10 +254,12 @@ void NodeRuntime::load_clock_offset() {
   link_threads_.set_wall_clock_offset(offset);
 }
 
-// Each file is loaded by itself, so that an error in another cannot keep a stolen key or token valid.
+// Each file is loaded by itself, so that an error in another cannot keep a stolen key or token valid. A fleet
+// document overrides the files' nodes, links and public keys.
 void NodeRuntime::reload_configuration() {
   struct Reload {
     std::optional<ClusterConfig> cluster;
+    std::optional<KeySet> keys;
     std::optional<ApiCredentials> credentials;
     std::vector<std::string> errors;
   };
@@ -252,11 +273,12 @@ void NodeRuntime::reload_configuration() {
   };
   loop_.submit_work(
       WorkLane::kArchive,
-      [this, reload, run_step] {
+      [this, reload, run_step, has_document = membership_.get_version() > 0] {
         ClusterConfig cluster = read_cluster(std::identity());
         run_step([&] {
           ClusterConfig updated = load_cluster_config(options_.cluster_path);
           updated = KnownNodes(file_system_, updated, self_).add_removed_nodes(updated);
+          if (has_document) std::tie(updated.nodes, updated.links) = std::tie(cluster.nodes, cluster.links);
           check_nodes_retained(cluster, updated);
           check_transports_retained(cluster, updated, self_.id);
           reload->cluster = cluster = std::move(updated);
@@ -264,13 +286,25 @@ void NodeRuntime::reload_configuration() {
         run_step([&] {
           ClusterConfig configured = cluster;
           std::erase_if(configured.nodes, is_removed_node);
-          reload_keys(keys_, load_keys_and_removed_nodes(file_system_, configured, self_), cluster, self_);
+          reload->keys = load_keys_and_removed_nodes(file_system_, configured, self_);
         });
         run_step([&] { reload->credentials = load_api_credentials(cluster, self_); });
       },
       [this, reload](const std::optional<Error>& error) {
         if (error) reload->errors.emplace_back(error->what());
-        apply_configuration(reload->cluster.value_or(cluster_), reload->credentials.value_or(credentials_));
+        ClusterConfig cluster = reload->cluster.value_or(cluster_);
+        if (membership_.get_version() > 0) {
+          std::tie(cluster.nodes, cluster.links) = std::tie(cluster_.nodes, cluster_.links);
+        } else if (const auto peer = reload->keys ? retain_missing_keys(membership_.get_file_keys(),
+                                                                        *reload->keys, cluster, self_)
+                                                  : std::nullopt) {
+          reload->errors.push_back(fmt::format(
+              "{} lacks the key of node {}, which stays valid: the file is truncated, or that node's removal "
+              "needs a restart",
+              get_key_paths(cluster, self_).public_keys.string(), cluster.get_node(*peer).name));
+        }
+        if (reload->keys) membership_.set_file_keys(*std::move(reload->keys));
+        apply_configuration(std::move(cluster), reload->credentials.value_or(credentials_));
         ProblemRegistry& problems = engine_->get_problems();
         problems.clear_problem(kReloadFailed);
         if (reload->errors.empty())
@@ -298,6 +332,7 @@ void NodeRuntime::apply_configuration(ClusterConfig cluster, ApiCredentials cred
     credentials_ = std::move(credentials);
   }
   link_threads_.set_cluster(cluster_);
+  keys_.replace_keys(membership_.resolve_keys(cluster_));
   engine_->handle_cluster_change();
 }
 

@@ -13,6 +13,7 @@
 #include "custody/store/disk_reserve.h"
 #include "migration/legacy_tokens.h"
 #include "roles/node/engine.h"
+#include "roles/node/fleet/membership.h"
 #include "roles/node/system_link_threads.h"
 #include "roles/node/trace_file.h"
 #include "transport/routing/push_advice.h"
@@ -52,6 +53,9 @@ class NodeRuntime {
   std::optional<ApiToken> find_token(std::string_view secret) const;
   std::shared_ptr<SSL_CTX> get_tls_context() const;
 
+  std::vector<PublicKey> list_public_keys(NodeId node) const { return keys_.list_public_keys(node); }
+  SharedFleetDocument get_fleet_document();
+
   // Returns reader(cluster), with reloads excluded.
   auto read_cluster(const auto& reader) const {
     const std::lock_guard lock(configuration_mutex_);
@@ -84,6 +88,8 @@ class NodeRuntime {
   void run_on_engine(const std::function<void(Engine&)>& operation);
 
  private:
+  KeySet resolve_initial_members();
+  std::vector<std::string> apply_membership();
   void poll_archive_id();
   void handle_signal();
   void load_clock_offset();
@@ -101,6 +107,8 @@ class NodeRuntime {
   TokenStore tokens_{file_system_, self_.data_directory / "api_tokens", is_legacy_token_file_valid};
   DiskReserve token_reserve_{file_system_, self_.data_directory / "api_tokens.reserve"};
   IngestMeter ingest_meter_;
+  PosixFileSystem key_file_system_{{.private_directory = cluster_.key_directory / self_.name}};
+  Membership membership_;
   NodeKeyRing keys_;
   SystemRandom random_;
   SystemEventLoop loop_;

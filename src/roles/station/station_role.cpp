@@ -22,6 +22,7 @@ StationRole::StationRole(const RoleServices& services)
     : agent_(services.agent),
       catalog_(services.catalog),
       storage_monitor_(services.storage_monitor),
+      scope_(agent_, services.disk_monitor, services.file_plan),
       reporter_(agent_.context, agent_.peers, agent_.router, services.passes,
                 [this] { return StationRole::list_summaries().front(); }) {
   agent_.router.add_handler<FileNotice>([this](const MessageOrigin& origin, const FileNotice& notice) {
@@ -31,7 +32,7 @@ StationRole::StationRole(const RoleServices& services)
   services.passes.change_observers.add_observer([this](const PassRecord& pass) {
     if (pass.is_open) return_detector_.sample_link(pass.node);
   });
-  serve_survey_queries(agent_.context, agent_.router, agent_.ledger);
+  serve_survey_queries(agent_.context, agent_.router, agent_.ledger, scope_);
   agent_.claims.signal_observers.add_observer(std::bind_front(&StationRole::release_empty_pushes, this));
   agent_.claims.signal_observers.add_observer(
       std::bind_front(&ShardCache::release_unknown_pulls, &shard_cache_));
@@ -48,8 +49,13 @@ StationRole::StationRole(const RoleServices& services)
     catalog_.erase_status(entry.id);
     reporter_.schedule_report();
   });
-  agent_.peers.contact_observers.add_observer(
-      [this](NodeId, ContactState) { status_timer_.arm_after(kBacklogStatusInterval); });
+  agent_.peers.contact_observers.add_observer([this](NodeId peer, ContactState state) {
+    status_timer_.arm_after(kBacklogStatusInterval);
+    scope_.handle_contact_change(peer, state);
+  });
+  agent_.peers.status_observers.add_observer([this](NodeId peer, const PeerStatus& status) {
+    if (agent_.context.is_gateway(peer)) scope_.handle_generation(peer, status.scope_generation);
+  });
 }
 
 bool StationRole::set_draining(bool is_draining) {
@@ -82,6 +88,7 @@ bool StationRole::admit_manifest(const Manifest& manifest) {
 }
 
 bool StationRole::admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) {
+  if (scope_.awaits_record(peer)) return false;
   const CustodyEntry* entry = agent_.ledger.find_entry(descriptor.id);
   if (entry != nullptr && agent_.context.is_orbital(peer) && forwarder_.is_paused(*entry)) {
     if (is_storage_below(kPausingStorageFraction)) status_timer_.arm_after(kPauseStatusDelay);
@@ -92,6 +99,7 @@ bool StationRole::admit_fragment(NodeId peer, const PayloadDescriptor& descripto
 }
 
 std::uint64_t StationRole::get_credit_bytes(NodeId peer) const {
+  if (scope_.awaits_record(peer)) return 0;
   const std::uint64_t acceptable_bytes =
       get_acceptable_bytes(peer, agent_.context.is_gateway(peer) ? Direction::kPull : Direction::kPush);
   return std::max(acceptable_bytes / agent_.receiver.count_active_senders(peer),

@@ -5,6 +5,7 @@
 
 #include "archive/status/station_reporter.h"
 #include "roles/common/push/base_references.h"
+#include "roles/common/push/custody_scope.h"
 #include "roles/node/node_role.h"
 #include "roles/station/pull/shard_cache.h"
 #include "roles/station/push/drain_reporter.h"
@@ -25,10 +26,14 @@ class StationRole final : public NodeRole {
   std::uint64_t count_handover_bytes() const { return forwarder_.count_handover_bytes(); }
   std::vector<NodeSummary> list_summaries() const override;
   PassLoad get_pass_load(NodeId orbital_node) const override;
+  void handle_plan_change(const ContactPlan& local_plan) override { scope_.handle_plan_change(local_plan); }
 
  private:
   void handle_announced_epoch(NodeId, std::uint64_t epoch, bool) override {
     released_pushes_.remove_other_epochs(epoch);
+  }
+  bool defer_manifest(NodeId peer, const Manifest& manifest) override {
+    return scope_.defer_manifest(peer, manifest);
   }
   bool admit_manifest(const Manifest& manifest) override;
   bool admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) override;
@@ -57,6 +62,7 @@ class StationRole final : public NodeRole {
   CustodyAgent& agent_;
   Catalog& catalog_;
   const StorageMonitor& storage_monitor_;
+  CustodyScopeKeeper scope_;
   ReplyTable replies_{agent_.context, agent_.ledger, agent_.receiver};
   StatusPublisher statuses_{agent_.context, agent_.router,
                             agent_.ledger,  agent_.signals,

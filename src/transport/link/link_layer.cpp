@@ -53,6 +53,13 @@ class ThreadedLinkLayer final : public LinkLayer {
     });
   }
 
+  void send_introduction(NodeId peer, Bytes introduction) override {
+    introduction.insert(introduction.begin(), kIntroductionFirstByte);
+    post_call(peer, [peer, datagram = std::move(introduction)](ShardRunner& runner) {
+      runner.send_datagram(peer, datagram);
+    });
+  }
+
   void set_inhibited(bool is_inhibited) override { engine_.is_inhibited = is_inhibited; }
 
   std::uint64_t get_receive_window_bytes() const override { return receive_window_bytes_; }

@@ -51,7 +51,8 @@ struct LinkStatus {
   std::uint64_t contact_number = 0;  // Increases whenever the state becomes kClosed.
   BootId peer_boot_id{};             // Valid in kOpen.
   std::optional<PeerMismatch> mismatch;
-  NodeId pass_holder = kNoNode;  // Of a relayed contact: the orbital node whose pass it uses.
+  std::uint32_t unknown_key_count = 0;  // Increases at most twice a second while the peer's key is unknown.
+  NodeId pass_holder = kNoNode;         // Of a relayed contact: the orbital node whose pass it uses.
   std::optional<MonotonicTime> last_heard_time;
   BitRate send_rate;           // The pacing rate.
   BitRate expected_send_rate;  // From the plan or the configuration.
@@ -115,6 +116,9 @@ class LinkClient {
   virtual void handle_control_message(NodeId peer, ByteView message) = 0;
   virtual void handle_beacon_payload(NodeId peer, ByteView payload) = 0;
   virtual void handle_mismatch(NodeId /*peer*/, const std::optional<PeerMismatch>& /*mismatch*/) {}
+  // The peer has used a key that this node lacks. Neither this nor an introduction is authenticated.
+  virtual void handle_unknown_key(NodeId /*peer*/) {}
+  virtual void handle_introduction(ByteView /*introduction*/) {}
   // These three are called only in a fleet with crosslinks.
   virtual NeighborClient* get_neighbor_client() { return nullptr; }
   virtual void handle_pass_grants(const PassGrants& /*grants*/) {}
@@ -153,6 +157,8 @@ class LinkLayer : public ContactControl {
   virtual void send_neighbor_message(std::vector<NodeId> hops, Buffer message) = 0;
   virtual void set_crosslink_plan(std::span<const Crosslink> crosslinks) = 0;
   virtual void set_pass_demand(const PassDemand& demand) = 0;
+  // One datagram, without encryption, to a node of the cluster. It needs no contact.
+  virtual void send_introduction(NodeId peer, Bytes introduction) = 0;
   // Takes effect at once: no further datagram is sent on a space link. The node still receives.
   virtual void set_inhibited(bool is_inhibited) = 0;
   // What the fastest link of the plan needs to have under way to this node.

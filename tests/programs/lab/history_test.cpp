@@ -209,6 +209,7 @@ node name=gs-1 role=station
 node name=gs-2 role=station
 node name=archive-1 role=archive
 node name=archive-2 role=archive
+plan node=sat-1 station=gs-1 start=3 end=5 downlink_mbps=4 uplink_mbps=2
 contact node=sat-1 station=gs-1 start=3 end=5 downlink_mbps=4 uplink_mbps=2 delay=0.03
 contact node=sat-1 station=gs-2 start=7 end=7.3 downlink_mbps=4 delay=0.03
 plan node=sat-1 station=gs-2 start=7 end=7.3 downlink_mbps=4 uplink_mbps=2

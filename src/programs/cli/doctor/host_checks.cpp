@@ -15,6 +15,7 @@
 #include "format/plan/plan_file.h"
 #include "programs/cli/doctor/checks.h"
 #include "programs/cli/text_format.h"
+#include "roles/node/fleet/member_resolution.h"
 
 namespace obt {
 namespace {
@@ -90,14 +91,17 @@ Finding check_keys(const ClusterConfig& cluster, const NodeConfig& node, const N
     return {"keys", kSkipped, fmt::format("this user cannot read {}", secret_path.parent_path().string()),
             "Run the check on the node's machine, as the node's user."};
   }
-  const KeySet keys = load_key_set(cluster, node);
+  PosixFileSystem file_system;
+  const Membership membership(get_membership_files(cluster, node, file_system, file_system), cluster, node.id,
+                              load_key_set(cluster, node));
+  const ClusterConfig members = resolve_members(cluster, membership, node.id);
+  const KeySet keys = membership.resolve_keys(members);
   load_api_token(cluster, node);
-  for (const NodeConfig& peer : cluster.nodes) {
-    const bool is_needed = node.role != Role::kOrbital || peer.role != Role::kOrbital;
-    if (!is_needed || !keys.list_public_keys(peer.id).empty()) continue;
-    return {
-        "keys", kFailed, fmt::format("{} lacks the public key of {}", node.name, peer.name),
-        "Run obt keygen where all keys are, copy this node's key directory here, and send the node SIGHUP."};
+  for (const NodeConfig& peer : members.nodes) {
+    if (peer.is_removed || !needs_public_key(cluster, node, peer) || !keys.list_public_keys(peer.id).empty())
+      continue;
+    return {"keys", kFailed, fmt::format("{} lacks the public key of {}", node.name, peer.name),
+            "Run `obt keygen` and `obt fleet apply` on the administration machine."};
   }
   const std::string key_id = format_hex(derive_key_id(keys.own_keys.front().get_public_key()));
   if (const auto running_id = find_running_key_id(node, replies); running_id && running_id != key_id) {

@@ -38,6 +38,7 @@ constexpr const auto& get_enum_names(InfeasiblePolicy) { return kInfeasiblePolic
 constexpr const auto& get_enum_names(ContentKind) { return kContentKindNames; }
 constexpr const auto& get_enum_names(EventAction) { return kEventActionNames; }
 constexpr const auto& get_enum_names(DeviceFaultType) { return kDeviceFaultNames; }
+constexpr const auto& get_enum_names(FleetChangeType) { return kFleetChangeNames; }
 constexpr const auto& get_enum_names(BaseFaultType) { return kBaseFaultNames; }
 constexpr const auto& get_enum_names(StoreFaultType) { return kStoreFaultNames; }
 constexpr const auto& get_enum_names(MirrorFaultType) { return kMirrorFaultNames; }
@@ -66,6 +67,7 @@ void visit_record_lists(SimulationCase& value, auto&& visit) {
   visit("shard_put", value.shard_puts);
   visit("restore", value.restores);
   visit("station_addition", value.station_addition);
+  visit("fleet_change", value.fleet_changes);
   visit("key_rotation", value.key_rotation_times);
 }
 
@@ -234,6 +236,12 @@ void visit_fields(StationAddition& value, auto&& visit) {
   visit("time", value.time);
   visit("station", NodeField{value.station});
   visit("reload_delay", value.reload_delay);
+}
+
+void visit_fields(FleetChange& value, auto&& visit) {
+  visit("type", value.type);
+  visit("time", value.time);
+  visit("node", NodeField{value.node, /*is_optional=*/true});
 }
 
 void visit_fields(DirectoryRow& value, auto&& visit) { visit(kRowFieldName, RowField{value.row_index}); }

@@ -153,7 +153,22 @@ class FaultGenerator {
     result_.decommissions.push_back({draw_node(Role::kArchive), time_, draw_node(Role::kStation)});
   }
 
+  // The operator may remove a destroyed machine from the fleet, instead of decommissioning it.
+  void add_fleet_change(FleetChangeType type) {
+    result_.key_rotation_times.clear();  // A rotation by files has no effect without `obt fleet apply`.
+    FleetChange change{type, time_};
+    if (type == FleetChangeType::kRemoval) {
+      const std::size_t event_count = scenario_.events.size();
+      destroy_machine();
+      if (scenario_.events.size() == event_count) return;
+      change = {type, time_ + draw_outage(), scenario_.events.back().target};
+    }
+    result_.fleet_changes.push_back(change);
+    if (type == FleetChangeType::kApply) add_station();
+  }
+
   void add_key_rotation() {
+    if (!result_.fleet_changes.empty()) return;
     result_.key_rotation_times = {time_, draw_busy_time(scenario_, random_),
                                   draw_busy_time(scenario_, random_)};
     std::ranges::sort(result_.key_rotation_times);
@@ -256,6 +271,9 @@ constexpr auto kFaultKinds = std::to_array<FaultKind>({
     {"decommission", 1, call_method<&FaultGenerator::add_decommission>},
     {"key_rotation", 1, call_method<&FaultGenerator::add_key_rotation>},
     {"added_station", 1, call_method<&FaultGenerator::add_station>},
+    {"fleet_addition", 1, call_method<&FaultGenerator::add_fleet_change, FleetChangeType::kApply>},
+    {"fleet_rotation", 2, call_method<&FaultGenerator::add_fleet_change, FleetChangeType::kRotation>},
+    {"fleet_removal", 1, call_method<&FaultGenerator::add_fleet_change, FleetChangeType::kRemoval>},
     // add_random_mirror_faults() draws these.
     {"lost_primary", 0, call_method<&FaultGenerator::add_mirror_fault, MirrorFaultType::kLostPrimary>},
     {"early_promotion", 0, call_method<&FaultGenerator::add_mirror_fault, MirrorFaultType::kEarlyPromotion>},

@@ -81,6 +81,7 @@ void SimulatedFaults::schedule_station_addition(const StationAddition& addition)
   nodes_.at(addition.station).reload_cluster();
   crash_node(nodes_.at(addition.station), FaultType::kCrash, addition.time);
   context_.record_fault(FaultType::kPartition, addition.station, addition.time + addition.reload_delay);
+  if (!context_.settings.fleet_changes.empty()) return;
   for (auto& entry : nodes_) {
     const Duration time = addition.time + context_.random.draw_duration(0s, addition.reload_delay);
     schedule_step(entry.first, time, [&entry] { entry.second.reload_cluster(); });

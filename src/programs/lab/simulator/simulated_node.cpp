@@ -4,6 +4,8 @@
 
 #include "format/content/tar_packer.h"
 #include "programs/lab/scenario_cluster.h"
+#include "programs/lab/simulator/fleet_operator.h"
+#include "roles/node/fleet/member_resolution.h"
 
 namespace obt {
 namespace {
@@ -42,7 +44,13 @@ void SimulatedNode::start_process() {
     std::erase_if(initial_cluster_.emplace(context_.cluster).nodes,
                   [&](const NodeConfig& node) { return node.id == addition->station; });
   }
+  if (!initial_cluster_ && !context_.settings.fleet_changes.empty()) initial_cluster_ = context_.cluster;
   const ClusterConfig& cluster = initial_cluster_ ? *initial_cluster_ : context_.cluster;
+  membership_.emplace(
+      MembershipFiles{file_system_, config_.data_directory / "fleet_document", key_disk_, "/fleet_state"},
+      cluster, config_.id, create_file_keys());
+  if (initial_cluster_) *initial_cluster_ = resolve_members(cluster, *membership_, config_.id);
+  keys_.replace_keys(membership_->resolve_keys(cluster));
   link_threads_.emplace(LinkDevices{cluster, *loop_, *this, this}, config_.id, *loop_);
   try {
     if (config_.role == Role::kArchive)
@@ -50,7 +58,9 @@ void SimulatedNode::start_process() {
     engine_ = create_engine(
         {.cluster = cluster,
          .self = config_.id,
-         .initial_plan = context_.initial_plan,
+         .initial_plan = knows_added_station_ && !context_.settings.fleet_changes.empty()
+                             ? context_.complete_plan
+                             : context_.initial_plan,
          .keys = keys_,
          .loop = *loop_,
          .random = random_,
@@ -61,13 +71,38 @@ void SimulatedNode::start_process() {
          .use_ingest_threads = false,
          .catalog = {.database_path = catalog_file_.get_path(),
                      .recent_count = context_.settings.recent_status_count.value_or(kRecentStatusCount)},
-         .filter_served_fragment = [this](Fragment& fragment) {
-           return !filter_served_fragment_ || filter_served_fragment_(fragment);
-         }});
+         .filter_served_fragment =
+             [this](Fragment& fragment) {
+               return !filter_served_fragment_ || filter_served_fragment_(fragment);
+             },
+         .membership = &*membership_,
+         .apply_membership = std::bind_front(&SimulatedNode::apply_membership, this)});
   } catch (const Error&) {
     stop_process();
     throw;
   }
+}
+
+// Every other node has the key directory of an earlier release.
+KeySet SimulatedNode::create_file_keys() const {
+  KeySet keys = create_seeded_key_set(config_.id, context_.scenario.seed, key_rotation_step_);
+  if ((config_.id + context_.scenario.seed) % 2 == 0)
+    keys.fleet_key = create_simulated_fleet_key().get_public_key();
+  return keys;
+}
+
+std::vector<std::string> SimulatedNode::apply_membership() {
+  MemberUpdate update = update_members(initial_cluster_.value(), *membership_, config_.id);
+  initial_cluster_->nodes = update.cluster.nodes;
+  initial_cluster_->links = update.cluster.links;
+  keys_.replace_keys(membership_->resolve_keys(*initial_cluster_));
+  engine_->handle_cluster_change();
+  return std::move(update.deferred_changes);
+}
+
+void SimulatedNode::set_key_rotation_step(int step) {
+  key_rotation_step_ = step;
+  keys_.replace_keys(create_file_keys());
 }
 
 void SimulatedNode::stop_process() {

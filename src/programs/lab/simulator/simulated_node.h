@@ -7,6 +7,7 @@
 #include "programs/lab/simulator/simulated_catalog_file.h"
 #include "programs/lab/simulator/simulated_network.h"
 #include "roles/node/engine.h"
+#include "roles/node/fleet/membership.h"
 #include "transport/link/threads/single_loop_threads.h"
 
 namespace obt {
@@ -45,9 +46,7 @@ class SimulatedNode final : private DatagramSocket, private StreamNetwork, priva
   // These also apply to later processes.
   void reload_cluster();  // Adds the station of SimulationCase::station_addition.
   void set_maximum_store_delay(Duration delay);
-  void set_key_rotation_step(int step) {
-    keys_.replace_keys(create_seeded_key_set(config_.id, context_.scenario.seed, step));
-  }
+  void set_key_rotation_step(int step);
   void set_store_reachable(bool is_reachable) { file_system_.set_store_reachable(is_reachable); }
   void set_tcp_backhaul(BitRate rate) { network_.get_streams().get_model().set_rate(config_.id, rate); }
   void set_fragment_filter(FragmentFilter filter) { filter_served_fragment_ = std::move(filter); }
@@ -69,10 +68,13 @@ class SimulatedNode final : private DatagramSocket, private StreamNetwork, priva
   std::uint64_t get_start_count() const { return start_count_; }
   // These require is_running().
   Engine& get_engine() const { return *engine_; }
+  const Membership& get_membership() const { return *membership_; }
   Archive* find_archive() const { return archive_.get(); }  // Null unless it is a gateway.
   SimulatedEventLoop& get_loop() const { return *loop_; }
 
  private:
+  KeySet create_file_keys() const;
+  std::vector<std::string> apply_membership();
   void send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) override;
   std::size_t get_header_bytes(NodeId) override { return context_.scenario.get_header_bytes(); }
   std::unique_ptr<StreamSocket> connect_to_peer(NodeId peer) override {
@@ -91,9 +93,12 @@ class SimulatedNode final : private DatagramSocket, private StreamNetwork, priva
   SimulatedFileSystem& store_disk_;
   NodeFileSystem file_system_;
   SimulatedCatalogFile catalog_file_;
-  std::optional<ClusterConfig> initial_cluster_;  // Set if the process has started without an added station.
+  std::optional<ClusterConfig> initial_cluster_;  // Unless the process can share the simulation's.
   bool knows_added_station_ = false;
   SeededRandom random_;
+  int key_rotation_step_ = 0;
+  SimulatedFileSystem key_disk_{/*seed=*/0};  // No fault affects it.
+  std::optional<Membership> membership_;
   NodeKeyRing keys_;
   FragmentFilter filter_served_fragment_;
   Duration clock_offset_{};

@@ -11,6 +11,7 @@
 #include "programs/lab/simulator/event_log.h"
 #include "programs/lab/simulator/file_deleter.h"
 #include "programs/lab/simulator/file_losses.h"
+#include "programs/lab/simulator/fleet_operator.h"
 #include "programs/lab/simulator/leak_audit.h"
 #include "programs/lab/simulator/mirror_faults.h"
 #include "programs/lab/simulator/publication_monitor.h"
@@ -135,6 +136,7 @@ class Simulation final : private NodeObserver {
     if (auto work = mirror_faults_.find_remaining_work()) return work;
     if (auto loss = store_faults_.find_unreported_loss()) return loss;
     if (!context_.settings.must_drain) return std::nullopt;
+    if (auto change = fleet_operator_.find_unfinished_change()) return change;
     if (auto payload = find_leaked_payload(nodes_); payload || !context_.observation.has_all_faults)
       return payload;
     const std::vector<LeakedObject> leaks = list_leaked_objects(context_, nodes_);
@@ -228,6 +230,7 @@ class Simulation final : private NodeObserver {
   StoreFaults store_faults_{context_, nodes_, *store_disk_, publications_};
   MirrorFaults mirror_faults_{context_, nodes_, *store_disk_, faults_, publications_};
   ArchiveOperator archive_operator_{context_, nodes_};
+  FleetOperator fleet_operator_{context_, nodes_};
   DrainMonitor drain_{context_, nodes_, client_, publications_};
   FileDeleter file_deleter_{context_, nodes_, client_, publications_};
   ShardWriter shard_writer_{context_, *store_disk_};

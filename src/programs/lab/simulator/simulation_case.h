@@ -121,6 +121,17 @@ struct StationAddition {
   Duration reload_delay{};
 };
 
+enum class FleetChangeType { kApply, kRotation, kRemoval };
+inline constexpr auto kFleetChangeNames = std::to_array<std::string_view>({"apply", "rotation", "removal"});
+
+// `obt fleet apply`, which the operator repeats until a rotation has ended. In a case that has one, the other
+// nodes learn of a StationAddition from the fleet document too.
+struct FleetChange {
+  FleetChangeType type = FleetChangeType::kApply;
+  Duration time{};
+  NodeId node = kNoNode;  // The ground node to remove.
+};
+
 // A put of the shard that a row pulls. A row without a first put has its shard from the start.
 struct ShardPut {
   Duration time{};
@@ -167,6 +178,7 @@ struct SimulationCase {
   std::vector<ShardPut> shard_puts;
   std::vector<PushRestore> restores;
   std::optional<StationAddition> station_addition;
+  std::vector<FleetChange> fleet_changes;
   std::vector<DirectoryRow> directory_rows;
   std::vector<Duration> key_rotation_times;  // Of up to three steps, in order.
   bool uses_data_sets = false;        // A ground request for an existing shard is a data set of that shard.

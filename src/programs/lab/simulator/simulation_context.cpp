@@ -25,6 +25,7 @@ SimulationContext::SimulationContext(const SimulationCase& simulation_case)
       scenario(expand_scenario(simulation_case)),
       cluster(create_cluster_config(scenario, "/")),
       initial_plan(create_initial_plan(scenario, simulation_case.station_addition)),
+      complete_plan(simulation_case.station_addition ? create_initial_plan(scenario, std::nullopt) : nullptr),
       random(compute_split_mix(scenario.seed, 1)) {
   cluster.archive = {.store = "/archive"};  // Also for a scenario that names S3.
   if (!settings.mirror_faults.empty()) cluster.archive.mirror = MirrorConfig{kSimulatedMirrorRoot};

@@ -26,6 +26,7 @@ struct SimulationContext {
   const Scenario scenario;
   ClusterConfig cluster;
   SharedPlan initial_plan;
+  SharedPlan complete_plan;  // The plan file of a station that `obt fleet apply` adds.
   VirtualScheduler scheduler;
   SeededRandom random;
   Observation observation;

@@ -56,8 +56,10 @@ struct SurveyReply {
   NodeId orbital_node = kNoNode;
   std::vector<Manifest> manifests;
   std::optional<TransferId> last_id;  // Set if a further page may follow.
+  // See CustodyScopeKeeper::check_continuity(). Release 0.4.0 sends none.
+  std::optional<bool> has_continuity;
 
-  OBT_FIELDS(nonce, orbital_node, manifests, last_id)
+  OBT_FIELDS(nonce, orbital_node, manifests, last_id, has_continuity)
 };
 
 }  // namespace obt

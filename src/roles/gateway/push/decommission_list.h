@@ -20,9 +20,9 @@ class DecommissionList {
   std::map<NodeId, DecommissionNotice> list_notices() const;  // For each station's ReturnDetector.
   bool is_decommissioned(NodeId node) const;
   bool is_out_of_service(NodeId node) const;  // Decommissioned, or drained and silent.
+  ServiceRecord get_service(NodeId node) const;
 
  private:
-  ServiceRecord get_service(NodeId node) const;
   std::uint64_t get_command_nonce(NodeId node) const;
   void end_decommission(NodeId node);
   void submit_service(NodeId node, const ServiceRecord& service);

@@ -12,6 +12,9 @@ constexpr Duration kContactOpeningTime = 1s;
 constexpr Duration kReplyTime = 10s;
 constexpr Duration kSilenceDetectionDelay = 10s;  // Of a dormant contact.
 constexpr Duration kPushCheckInterval = 1s;
+constexpr Duration kReplyBatchDelay = 50ms;  // An evaluation visits every open query.
+constexpr Duration kLookupTimeout = 1s;      // Until then the silent stations are not reported as awaited.
+constexpr Duration kLookupInterval = 2s;     // While the survey waits.
 
 constexpr std::size_t kMaximumSearchedPasses = 256;
 constexpr std::string_view kFirstStartTimeRecord = "first_start_time";
@@ -31,18 +34,20 @@ MonotonicTime ensure_first_start_time(const NodeContext& context) {
 
 }  // namespace
 
-GroundSurvey::GroundSurvey(const NodeContext& context, PeerTable& peers, MessageRouter& router,
-                           Ledger& ledger, BundleReceiver& receiver, DecommissionList& decommissions,
-                           const DiskMonitor& disk_monitor, std::function<void(NodeId)> handle_wait_change)
-    : context_(context),
-      peers_(peers),
-      router_(router),
-      ledger_(ledger),
-      receiver_(receiver),
+GroundSurvey::GroundSurvey(CustodyAgent& agent, DecommissionList& decommissions, ScopeRegistry& scopes,
+                           const SummaryTable& summaries, const DiskMonitor& disk_monitor,
+                           std::function<void(NodeId)> handle_wait_change)
+    : context_(agent.context),
+      peers_(agent.peers),
+      router_(agent.router),
+      ledger_(agent.ledger),
+      receiver_(agent.receiver),
       decommissions_(decommissions),
+      scopes_(scopes),
+      summaries_(summaries),
       disk_monitor_(disk_monitor),
       handle_wait_change_(std::move(handle_wait_change)),
-      start_time_(ensure_first_start_time(context)) {
+      start_time_(ensure_first_start_time(context_)) {
   router_.add_handler<SurveyReply>(std::bind_front(&GroundSurvey::handle_reply, this));
 }
 
@@ -55,15 +60,41 @@ void GroundSurvey::handle_contact_change(NodeId node) {
     if (!survey.open_queries.contains(node)) continue;
     survey.open_queries.at(node).start_time = context_.get_time();
     queries_.add_item(node, orbital_node);
-    evaluation_timer_.arm_after(0s);
+    survey.evaluation_timer.arm_after(0s);
   }
 }
 
+void GroundSurvey::handle_member_change() {
+  const std::vector<NodeId> ground_nodes = peers_.list_other_ground_nodes();
+  for (auto& [orbital_node, survey] : surveys_) {
+    if (!std::ranges::includes(survey.ground_nodes, ground_nodes))
+      start_survey(SurveyRequest(survey.request));
+    survey.is_lookup_current = false;
+    survey.lookup_time.reset();
+    survey.lookup_nonce = 0;
+    survey.evaluation_timer.arm_after(0s);
+  }
+}
+
+// After a sign of a loss it asks every node, because a station's word on its scope may be a moment behind.
 void GroundSurvey::start_survey(const SurveyRequest& request) {
-  surveys_[request.orbital_node].request = request;
-  for (const NodeId node : peers_.list_other_ground_nodes())
-    open_query(node, request.orbital_node, std::nullopt);
-  evaluation_timer_.arm_after(0s);
+  const NodeId orbital_node = request.orbital_node;
+  Survey& survey =
+      surveys_.try_emplace(orbital_node, context_.loop, [=, this] { evaluate_survey(orbital_node); })
+          .first->second;
+  survey.request = request;
+  survey.ground_nodes = peers_.list_other_ground_nodes();
+  survey.has_skipped_stations = survey.is_lookup_current = false;
+  survey.lookup_nonce = 0;
+  survey.lookup_time.reset();
+  for (const NodeId node : survey.ground_nodes) {
+    if (request.scope == SurveyScope::kUnrecordedPasses && scopes_.has_disclaimed(node, orbital_node)) {
+      survey.has_skipped_stations = true;
+    } else {
+      open_query(node, orbital_node, std::nullopt);
+    }
+  }
+  survey.evaluation_timer.arm_after(0s);
 }
 
 void GroundSurvey::cancel_survey(NodeId orbital_node) {
@@ -133,14 +164,24 @@ GroundSurvey::OpenQuery* GroundSurvey::find_query(NodeId node, const SurveyReply
 
 void GroundSurvey::handle_reply(const MessageOrigin& origin, const SurveyReply& reply) {
   if (find_query(origin.node, reply) == nullptr) return;
-  const SurveyReply page{.nonce = reply.nonce, .orbital_node = reply.orbital_node, .last_id = reply.last_id};
+  const SurveyReply page{.nonce = reply.nonce,
+                         .orbital_node = reply.orbital_node,
+                         .last_id = reply.last_id,
+                         .has_continuity = reply.has_continuity};
   receiver_.receive_manifests(origin.node, reply.manifests, [this, node = origin.node, page] {
     OpenQuery* query = find_query(node, page);
     if (query == nullptr) return;
     if (page.last_id > query->after_id) return open_query(node, page.orbital_node, page.last_id);
     queries_.remove_item(node, page.orbital_node);
-    surveys_.at(page.orbital_node).open_queries.erase(node);
-    evaluation_timer_.arm_after(0s);
+    Survey& survey = surveys_.at(page.orbital_node);
+    survey.open_queries.erase(node);
+    const bool was_discontinuous = survey.discontinuous_nodes.erase(node) > 0;
+    if (page.has_continuity != true) survey.discontinuous_nodes[node] = page.has_continuity.has_value();
+    survey.is_lookup_current = false;
+    survey.lookup_nonce = 0;
+    if (!was_discontinuous || page.has_continuity == true) survey.lookup_time.reset();
+    const bool is_last = survey.open_queries.empty();
+    survey.evaluation_timer.arm_after(is_last ? 0s : kReplyBatchDelay);
   });
 }
 
@@ -184,39 +225,79 @@ std::optional<TransferId> GroundSurvey::find_unverified_push(NodeId orbital_node
   return ids.empty() ? std::nullopt : std::optional(*ids.begin());
 }
 
-void GroundSurvey::evaluate_surveys() {
+// A node without continuity may have lost its knowledge of a station that holds more than the store says.
+void GroundSurvey::look_up_stations(Survey& survey, const std::vector<NodeId>& silent_nodes) {
+  const NodeId orbital_node = survey.request.orbital_node;
+  const bool has_own_continuity = scopes_.get_keeper().check_continuity();
+  survey.lookup_time = context_.get_time();
+  if (!has_own_continuity || !survey.discontinuous_nodes.empty()) {
+    survey.unrelated_stations.clear();
+    for (const auto& [node, can_change] : survey.discontinuous_nodes) {
+      if (can_change && peers_.is_open(node)) open_query(node, orbital_node, std::nullopt);
+    }
+    return;
+  }
+  std::vector<NodeId> stations;
+  std::ranges::copy_if(silent_nodes, std::back_inserter(stations),
+                       [this](NodeId node) { return context_.is_station(node); });
+  if (stations.empty()) return;
+  const NodeSummary* summary = summaries_.find_summary(orbital_node);
+  survey.lookup_nonce = ++last_nonce_;
+  scopes_.find_unrelated_stations(
+      orbital_node, /*is_node_upgraded=*/summary != nullptr && summary->fleet_version, std::move(stations),
+      [this, orbital_node, nonce = last_nonce_](std::set<NodeId> unrelated_stations) {
+        const auto entry = surveys_.find(orbital_node);
+        if (entry == surveys_.end() || entry->second.lookup_nonce != nonce) return;
+        entry->second.unrelated_stations = std::move(unrelated_stations);
+        entry->second.is_lookup_current = true;
+        entry->second.lookup_nonce = 0;
+        entry->second.evaluation_timer.arm_after(0s);
+      });
+}
+
+void GroundSurvey::evaluate_survey(NodeId orbital_node) {
   // The gateway has lost the time of its first start with its disk.
   if (disk_monitor_.was_disk_replaced()) start_time_ = convert_to_monotonic_time(context_, kEarliestSetClock);
-  for (auto next = surveys_.begin(); next != surveys_.end();) {
-    auto& [orbital_node, survey] = *next++;
-    std::vector<NodeId> silent_nodes;
-    bool have_all_answered = true;
-    bool is_reply_due = false;
-    for (const auto& [node, query] : survey.open_queries) {
-      if (decommissions_.is_out_of_service(node)) continue;
-      have_all_answered = false;
-      const Duration time_to_silence = peers_.is_open(node)
-                                           ? query.start_time + kReplyTime - context_.get_time()
-                                           : kContactOpeningTime - peers_.get_silence(node);
-      if (time_to_silence > 0s) {
-        is_reply_due = true;
-        evaluation_timer_.arm_after(time_to_silence);
-      } else if (is_awaited(survey.request, node)) {
-        silent_nodes.push_back(node);
-      }
+  Survey& survey = surveys_.at(orbital_node);
+  const MonotonicTime now = context_.get_time();
+  std::vector<NodeId> silent_nodes;
+  bool have_all_answered = !survey.has_skipped_stations;
+  bool is_reply_due = false;
+  for (const auto& [node, query] : survey.open_queries) {
+    if (decommissions_.is_out_of_service(node)) continue;
+    have_all_answered = false;
+    const Duration time_to_silence = peers_.is_open(node) ? query.start_time + kReplyTime - now
+                                                          : kContactOpeningTime - peers_.get_silence(node);
+    if (time_to_silence > 0s) {
+      is_reply_due = true;
+      survey.evaluation_timer.arm_after(time_to_silence);
+    } else if (is_awaited(survey.request, node)) {
+      silent_nodes.push_back(node);
     }
-    const std::optional<TransferId> push_id = survey.request.scope == SurveyScope::kReachableNodes
-                                                  ? std::nullopt
-                                                  : find_unverified_push(orbital_node);
-    if (push_id) evaluation_timer_.arm_after(kPushCheckInterval);
-    if (!is_reply_due && silent_nodes.empty() && !push_id) {
-      ledger_.call_after_events(std::bind_front(survey.request.callback, have_all_answered));
-      cancel_survey(orbital_node);
-    } else if (survey.awaited_silent_nodes != silent_nodes || survey.awaited_push != push_id) {
-      survey.awaited_silent_nodes = silent_nodes;
-      survey.awaited_push = push_id;
-      handle_wait_change_(orbital_node);
-    }
+  }
+  bool is_complete = !is_reply_due && silent_nodes.empty();
+  if (survey.request.scope == SurveyScope::kAllNodes && !silent_nodes.empty()) {
+    const bool was_waiting = !survey.awaited_silent_nodes.empty();
+    if (!is_reply_due && survey.lookup_nonce == 0 &&
+        (!survey.lookup_time || now >= *survey.lookup_time + kLookupInterval))
+      look_up_stations(survey, silent_nodes);
+    const bool is_lookup_due = survey.lookup_nonce != 0 && now < *survey.lookup_time + kLookupTimeout;
+    survey.evaluation_timer.arm_after(is_lookup_due ? kLookupTimeout : kLookupInterval);
+    if (is_lookup_due && !was_waiting) return;
+    std::erase_if(silent_nodes, [&](NodeId node) { return survey.unrelated_stations.contains(node); });
+    have_all_answered = is_complete = !is_reply_due && silent_nodes.empty() && survey.is_lookup_current;
+  }
+  const std::optional<TransferId> push_id = survey.request.scope == SurveyScope::kReachableNodes
+                                                ? std::nullopt
+                                                : find_unverified_push(orbital_node);
+  if (push_id) survey.evaluation_timer.arm_after(kPushCheckInterval);
+  if (is_complete && !push_id) {
+    ledger_.call_after_events(std::bind_front(survey.request.callback, have_all_answered));
+    cancel_survey(orbital_node);
+  } else if (survey.awaited_silent_nodes != silent_nodes || survey.awaited_push != push_id) {
+    survey.awaited_silent_nodes = silent_nodes;
+    survey.awaited_push = push_id;
+    handle_wait_change_(orbital_node);
   }
 }
 

@@ -60,8 +60,8 @@ void GroundTopology::update_view() {
     if (peers_.get_silence(peer) >= kLivenessTimeout || peers_.has_failed_disk(peer))
       view.silent_peers.insert(peer);
   };
-  for (const NodeId gateway : context_.cluster.list_nodes(Role::kArchive)) {
-    if (gateway != context_.self) observe_peer(gateway);
+  for (const NodeConfig& node : context_.cluster.nodes) {  // A removed gateway may still have claims.
+    if (node.role == Role::kArchive && node.id != context_.self) observe_peer(node.id);
   }
   for (const auto& [station, ids] : claimed_ids_) {
     observe_peer(station);

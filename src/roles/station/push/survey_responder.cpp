@@ -35,10 +35,13 @@ SurveyReply compose_reply(Ledger& ledger, const MessageOrigin& gateway, const Su
 
 }  // namespace
 
-void serve_survey_queries(const NodeContext& context, MessageRouter& router, Ledger& ledger) {
+void serve_survey_queries(const NodeContext& context, MessageRouter& router, Ledger& ledger,
+                          CustodyScopeKeeper& scope) {
   router.add_handler<SurveyQuery>([&](const MessageOrigin& origin, const SurveyQuery& query) {
-    if (context.is_gateway(origin.node))
-      router.send_message(origin.node, compose_reply(ledger, origin, query));
+    if (!context.is_gateway(origin.node)) return;
+    SurveyReply reply = compose_reply(ledger, origin, query);
+    reply.has_continuity = scope.check_continuity();
+    router.send_message(origin.node, reply);
   });
 }
 

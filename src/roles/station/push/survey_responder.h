@@ -1,11 +1,11 @@
 // Tells a gateway's GroundSurvey which manifests this ground node holds.
 #pragma once
 
-#include "custody/ledger/ledger.h"
-#include "custody/messaging/message_router.h"
+#include "roles/common/push/custody_scope.h"
 
 namespace obt {
 
-void serve_survey_queries(const NodeContext& context, MessageRouter& router, Ledger& ledger);
+void serve_survey_queries(const NodeContext& context, MessageRouter& router, Ledger& ledger,
+                          CustodyScopeKeeper& scope);
 
 }  // namespace obt

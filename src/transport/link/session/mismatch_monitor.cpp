@@ -9,6 +9,7 @@ constexpr Duration kAnswerInterval = 500ms;
 }  // namespace
 
 bool MismatchMonitor::record_mismatch(const PeerMismatch& mismatch) {
+  if (environment_.cluster.get_node(status_.peer).is_removed) return false;
   beacon_count_ = std::min(beacon_count_ + 1, kRequiredBeaconCount);
   if (beacon_count_ == kRequiredBeaconCount && std::exchange(status_.mismatch, mismatch) != mismatch) {
     environment_.problems.report_problem(
@@ -18,6 +19,7 @@ bool MismatchMonitor::record_mismatch(const PeerMismatch& mismatch) {
   const MonotonicTime now = environment_.loop.get_time();
   if (now < next_answer_time_) return false;
   next_answer_time_ = now + kAnswerInterval;
+  if (mismatch.kind == MismatchKind::kKeys) ++status_.unknown_key_count;
   return true;
 }
 

@@ -91,6 +91,10 @@ void TcpLink::connect_if_due() {
   const MonotonicTime now = loop_.get_time();
   if (!is_maintained() && now > requested_until_) return;
   const ClusterConfig& cluster = environment_.cluster;
+  if (const NodeConfig& peer = cluster.get_node(status_.peer); peer.is_removed) {
+    environment_.problems.clear_problem(kConnectFailed, peer.name);
+    return mismatch_monitor_.clear_mismatch();
+  }
   const bool is_station_pair = cluster.get_node(environment_.self).role == Role::kStation &&
                                cluster.get_node(status_.peer).role == Role::kStation;
   const Duration overlap_interval = is_station_pair ? kStationOverlapInterval : kMaximumConnectInterval;

@@ -1,6 +1,7 @@
 #include "transport/link/threads/shard_runner.h"
 
 #include "transport/link/relay_report.h"
+#include "transport/link/session/datagram_batch.h"
 #include "transport/link/session/packet_format.h"
 
 namespace obt {
@@ -8,6 +9,9 @@ namespace {
 
 constexpr std::uint64_t kMaximumUndeliveredBytes = 256 * kMebibyte;  // 1.8 s at 1.2 Gbit/s.
 constexpr Duration kDeliveredOutcomeDelay = 20ms;  // Nothing waits for it, so it shares a wake-up.
+// Anyone can send an introduction, and each costs the engine a signature check.
+constexpr Duration kIntroductionInterval = 1ms;
+constexpr Duration kIntroductionBurstDuration = 100ms;
 
 }  // namespace
 
@@ -29,9 +33,24 @@ ShardRunner::ShardRunner(const LinkEnvironment& environment, std::size_t thread_
 
 void ShardRunner::handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) {
   if (is_engine_overloaded(batch)) return;
-  shard_->handle_datagrams(source, batch, datagram_size);
+  if (datagram_size == 0 || batch.empty() || batch[0] != kIntroductionFirstByte) {
+    shard_->handle_datagrams(source, batch, datagram_size);
+  } else {
+    visit_datagrams(batch, datagram_size, [&](ByteView datagram) {
+      datagram[0] == kIntroductionFirstByte ? pass_introduction(datagram)
+                                            : shard_->handle_datagrams(source, datagram, datagram.size());
+    });
+  }
   const std::lock_guard lock(status_mutex_);
   rejected_packets_ = shard_->get_rejected_packet_counts();
+}
+
+void ShardRunner::pass_introduction(ByteView datagram) {
+  if (introduction_time_ > loop_.get_time() + kIntroductionBurstDuration) return;
+  introduction_time_ = std::max(introduction_time_, loop_.get_time()) + kIntroductionInterval;
+  deliver_data(datagram.size(), [this, copy = Bytes(datagram.begin() + 1, datagram.end())] {
+    engine_.client.handle_introduction(copy);
+  });
 }
 
 // The peer repeats a packet that is dropped here. Reports get a further allowance, which keeps contacts open.
@@ -92,7 +111,10 @@ RejectedPacketCounts ShardRunner::get_rejected_packet_counts() const {
 void ShardRunner::handle_status_change(NodeId peer) {
   const LinkStatus status = shard_->get_status(peer);
   const std::lock_guard lock(status_mutex_);
-  if (std::exchange(statuses_[peer], status).mismatch == status.mismatch) return;
+  const LinkStatus previous = std::exchange(statuses_[peer], status);
+  if (previous.unknown_key_count != status.unknown_key_count)
+    events_.add_callback([this, peer] { engine_.client.handle_unknown_key(peer); });
+  if (previous.mismatch == status.mismatch) return;
   events_.add_callback(
       [this, peer, mismatch = status.mismatch] { engine_.client.handle_mismatch(peer, mismatch); });
 }

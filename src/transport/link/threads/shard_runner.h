@@ -29,6 +29,9 @@ class ShardRunner final : private ShardClient, NeighborClient {
   LinkShard& get_shard() { return *shard_; }
   RelayShard* find_relay_shard() { return relay_shard_; }
   void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size);
+  void send_datagram(NodeId peer, ByteView datagram) {
+    gate_.send_datagrams(peer, datagram, datagram.size());
+  }
   void set_windows(const SharedWindows& windows);
   void set_crosslink_windows(const SharedWindows& windows);
   void set_pass_demand(const PassDemand& demand);
@@ -60,6 +63,7 @@ class ShardRunner final : private ShardClient, NeighborClient {
   void handle_status_change(NodeId peer) override;
   bool may_transmit(NodeId peer) const override { return gate_.may_transmit(peer); }
 
+  void pass_introduction(ByteView datagram);
   bool is_engine_overloaded(ByteView datagram) const;
   template <typename Callback>
   void deliver_data(std::size_t size_bytes, Callback callback);
@@ -69,6 +73,7 @@ class ShardRunner final : private ShardClient, NeighborClient {
   EventLoop& loop_;
   mutable CallbackBatch events_;
   std::unordered_map<NodeId, BundleQueue> queues_;  // Of the contacts that are blind or open.
+  MonotonicTime introduction_time_;                 // When those that were passed on have used up their rate.
   std::unique_ptr<LinkShard> shard_;
   RelayShard* relay_shard_ = dynamic_cast<RelayShard*>(shard_.get());  // Null if the node does not relay.
 

@@ -1,0 +1,214 @@
+#include "base/security/fleet_editor.h"
+
+#include <algorithm>
+
+namespace obt {
+namespace {
+
+template <typename T>
+bool contains_value(const std::vector<T>& values, const T& value) {
+  return std::ranges::find(values, value) != values.end();
+}
+
+template <typename T>
+void append_unique(std::vector<T>& values, const T& value) {
+  if (!contains_value(values, value)) values.push_back(value);
+}
+
+class FleetEditor {
+ public:
+  FleetEditor(const FleetDocument& previous, const FleetEdit& edit, const KeyPair& fleet_key)
+      : previous_(previous), edit_(edit), fleet_key_(fleet_key), result_{previous} {
+    for (const LinkConfig& link : edit.cluster.links) {
+      const bool is_uplink = edit.cluster.get_node(link.from).role != Role::kOrbital &&
+                             edit.cluster.get_node(link.to).role == Role::kOrbital;
+      links_[is_uplink ? link.to : link.from].push_back({link});
+    }
+    find_dependent_nodes();
+  }
+
+  FleetRevision revise_document() && {
+    for (const NodeConfig& node : edit_.cluster.nodes) revise_member(node);
+    for (const auto& [id, member] : previous_.members) {
+      if (!member->identity.is_removed) remove_unlisted_member(member->identity, member->details);
+    }
+    for (const MemberIdentity& node : edit_.running_nodes) {
+      if (previous_.members.empty() && !node.keys.empty())
+        remove_unlisted_member(node, {.issued_key = node.keys.front()});
+    }
+    FleetHeader& header = result_.document.header;
+    if (edit_.payload_key) header.payload_key = edit_.payload_key;
+    if (result_.document.members != previous_.members || header.payload_key != previous_.header.payload_key) {
+      header.version = version_;
+      sign_fleet_document(result_.document, fleet_key_);
+    }
+    return std::move(result_);
+  }
+
+ private:
+  KeyReport get_report(NodeId node) const {
+    const auto report = edit_.reports.find(node);
+    return report == edit_.reports.end() ? KeyReport() : report->second;
+  }
+
+  // A node that has missed a key catches up from its peer's introduction. That fails for a node that has
+  // never taken a document, which may run 0.4.0, and introductions are not relayed over crosslinks.
+  void find_dependent_nodes() {
+    for (const NodeConfig& node : edit_.cluster.nodes) {
+      const KeyReport report = get_report(node.id);
+      const std::uint64_t version = report.fleet_version.value_or(0);
+      const bool may_need_relays = node.role == Role::kOrbital && edit_.cluster.has_crosslinks();
+      if (!edit_.ignores_lagging_nodes && !report.is_out_of_service && (version == 0 || may_need_relays))
+        dependent_nodes_.emplace(version, node.name);
+    }
+  }
+
+  // Returns whether every dependent node has the member's last change, and records those that lack it.
+  bool check_distribution(const MemberIdentity& identity) {
+    const auto end = dependent_nodes_.lower_bound(identity.version);
+    if (identity.version > checked_version_) {
+      checked_version_ = identity.version;
+      for (auto node = dependent_nodes_.begin(); node != end; ++node)
+        result_.lagging_names.insert(node->second);
+    }
+    return end == dependent_nodes_.begin();
+  }
+
+  void revise_member(const NodeConfig& node) {
+    const FleetMember* previous = previous_.find_member(node.id);
+    FleetMember member = previous != nullptr ? *previous : FleetMember();
+    if (previous != nullptr && member.identity.role != node.role) {
+      throw Error(ErrorCode::kInvalidArgument, "id {} has the role {}, so give {} a new id", node.id,
+                  to_string(member.identity.role), node.name);
+    }
+    const bool is_new = previous == nullptr || previous->identity.is_removed;
+    const IssuedKeys issued = edit_.read_issued_keys(node);
+    apply_issued_keys(node, issued, member);
+    advance_rotation(member);
+    member.identity = {node.id,
+                       member.identity.version,
+                       node.name,
+                       node.role,
+                       false,
+                       member.identity.keys,
+                       node.listen,
+                       node.api,
+                       node.space_address,
+                       node.ground_address,
+                       node.transmit,
+                       node.backhaul,
+                       node.traffic_weight,
+                       member.identity.details_digest};
+    member.details.links = links_[node.id];
+    for (const KeyPair& key : issued.keys) {
+      if (node.role == Role::kArchive)
+        append_unique(member.details.endorsements, endorse_fleet_key(fleet_key_.get_public_key(), key));
+    }
+    if (member.details.rotation_state != RotationState::kNone) result_.rotating_names.push_back(node.name);
+    if (!is_new && encode_tagged(member.identity) == encode_tagged(previous->identity) &&
+        encode_tagged(member.details) == encode_tagged(previous->details))
+      return;
+    (is_new ? result_.added_names : result_.changed_names).push_back(node.name);
+    const auto is_dropped = [&](const PublicKey& key) { return !contains_value(member.identity.keys, key); };
+    if (previous != nullptr && std::ranges::any_of(previous->identity.keys, is_dropped))
+      member.details.revocation_version = version_;
+    put_member(std::move(member.identity), std::move(member.details));
+  }
+
+  void apply_issued_keys(const NodeConfig& node, const IssuedKeys& issued, FleetMember& member) const {
+    std::vector<PublicKey> issued_keys;
+    std::ranges::transform(issued.keys, std::back_inserter(issued_keys), &KeyPair::get_public_key);
+    std::vector<PublicKey>& keys = member.identity.keys;
+    MemberDetails& details = member.details;
+    const bool is_restored = edit_.restored_nodes.contains(node.id);
+    const bool is_replaced = !contains_value(issued_keys, details.issued_key) &&
+                             !contains_value(issued.retired_keys, details.issued_key);
+    if (member.identity.is_removed && !is_replaced && !is_restored) {
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          "node {0} (id={1}) was removed from the fleet. Take it out of the cluster file; or to add it "
+          "again, delete its key directory and run `obt keygen`, or pass --restore-key {0}",
+          node.name, node.id);
+    }
+    if (is_restored || details.issued_key != issued_keys.front()) {
+      for (const PublicKey& key : std::exchange(keys, {issued_keys.front()}))
+        append_unique(details.retired_keys, key);
+      if (is_replaced) details.retired_keys.clear();  // The former keys may be stolen.
+      for (const PublicKey& key : issued_keys) std::erase(details.retired_keys, key);
+      details.issued_key = issued_keys.front();
+      details.rotation_state = RotationState::kNone;
+    }
+    // `obt keygen --rotate` and --retire have changed these.
+    for (const PublicKey& key : issued.retired_keys) {
+      std::erase(keys, key);
+      append_unique(details.retired_keys, key);
+    }
+    for (const PublicKey& key : issued_keys) {
+      if (!contains_value(details.retired_keys, key)) append_unique(keys, key);
+    }
+  }
+
+  void advance_rotation(FleetMember& member) {
+    using enum RotationState;
+    std::vector<PublicKey>& keys = member.identity.keys;
+    MemberDetails& details = member.details;
+    const KeyReport report = get_report(member.identity.id);
+    if (details.rotation_state == kNone && edit_.requests_new_keys) {
+      details.rotation_state = kRequested;
+      details.rotation_version = version_;
+    } else if (details.rotation_state == kRequested && report.proposal &&
+               verify_key_proposal(member, *report.proposal)) {
+      details.rotation_state = kStaged;
+      keys.push_back(details.rotation_key = report.proposal->key);
+    } else if (details.rotation_state == kStaged &&
+               contains_value(report.key_ids, derive_key_id(details.rotation_key)) &&
+               check_distribution(member.identity)) {
+      details.rotation_state = kActivated;
+      std::iter_swap(keys.begin(), std::ranges::find(keys, details.rotation_key));
+      details.rotation_key = previous_.find_member(member.identity.id)->identity.keys.front();
+    } else if (details.rotation_state == kActivated && !report.key_ids.empty() &&
+               report.key_ids.front() == derive_key_id(keys.front()) && check_distribution(member.identity)) {
+      details.rotation_state = kNone;
+      details.rotation_version = 0;
+      std::erase(keys, details.rotation_key);
+      details.retired_keys.push_back(std::exchange(details.rotation_key, {}));
+    }
+  }
+
+  // An orbital node's keys still verify the manifests that ground nodes hold.
+  void remove_unlisted_member(const MemberIdentity& identity, MemberDetails details) {
+    if (edit_.cluster.find_node(identity.id) != nullptr) return;
+    result_.removed_names.push_back(identity.name);
+    std::ranges::copy(identity.keys, std::back_inserter(details.retired_keys));
+    details.links.clear();
+    details.revocation_version = version_;
+    details.rotation_state = RotationState::kNone;
+    put_member({.id = identity.id, .name = identity.name, .role = identity.role, .is_removed = true},
+               std::move(details));
+  }
+
+  void put_member(MemberIdentity identity, MemberDetails details) {
+    identity.version = version_;
+    const NodeId id = identity.id;
+    result_.document.members[id] = sign_member(std::move(identity), std::move(details), fleet_key_);
+  }
+
+  const FleetDocument& previous_;
+  const FleetEdit& edit_;
+  const KeyPair& fleet_key_;
+  const std::uint64_t version_ =
+      (get_fleet_version_number(previous_.header.version) + 1) << kFleetVersionTagBits | edit_.version_tag;
+  std::map<NodeId, std::vector<MemberLink>> links_;
+  std::multimap<std::uint64_t, std::string> dependent_nodes_;  // By their versions.
+  std::uint64_t checked_version_ = 0;                          // lagging_names has the nodes below it.
+  FleetRevision result_;
+};
+
+}  // namespace
+
+FleetRevision revise_fleet_document(const FleetDocument& previous, const FleetEdit& edit,
+                                    const KeyPair& fleet_key) {
+  return FleetEditor(previous, edit, fleet_key).revise_document();
+}
+
+}  // namespace obt

@@ -1,0 +1,173 @@
+#include <gmock/gmock.h>
+
+#include "base/security/fleet_editor.h"
+
+namespace obt {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+class FleetDocumentTest : public testing::Test {
+ protected:
+  static constexpr NodeId kSatellite = 1;
+  static constexpr NodeId kStation = 2;
+  static constexpr NodeId kGateway = 3;
+
+  FleetDocumentTest() { revise_document(); }
+
+  FleetRevision revise_document() {
+    FleetRevision revision = revise_fleet_document(document, edit, fleet_key);
+    document = revision.document;
+    edit.requests_new_keys = false;
+    return revision;
+  }
+
+  KeyPair get_issued_key(NodeId node) {
+    return create_seeded_key_set(node, key_seeds[node]).own_keys.front();
+  }
+  const FleetMember& get_member(NodeId node) const { return *document.find_member(node); }
+  FleetChanges get_changes() const { return decode_tagged<FleetChanges>(encode_fleet_document(document)); }
+
+  void report_keys(NodeId node, const std::vector<PublicKey>& keys) {
+    edit.reports[node] = {.fleet_version = document.header.version};
+    std::ranges::transform(keys, std::back_inserter(edit.reports[node].key_ids), derive_key_id);
+  }
+
+  // Every node has the document, and the station has proposed new_key.
+  void stage_station_key() {
+    edit.requests_new_keys = true;
+    revise_document();
+    report_keys(kStation, {old_key});
+    edit.reports[kStation].proposal =
+        sign_key_proposal(get_member(kStation), new_key, get_issued_key(kStation));
+    revise_document();
+    for (const NodeId node : {kSatellite, kGateway})
+      report_keys(node, {get_issued_key(node).get_public_key()});
+    report_keys(kStation, {old_key, new_key});
+  }
+
+  const KeyPair fleet_key{KeySeed{1}};
+  std::map<NodeId, std::uint64_t> key_seeds;
+  const PublicKey old_key = get_issued_key(kStation).get_public_key();
+  const PublicKey new_key = KeyPair(KeySeed{2}).get_public_key();
+  ClusterConfig cluster{.nodes = {{"sat", kSatellite, Role::kOrbital},
+                                  {"gs", kStation, Role::kStation},
+                                  {"archive", kGateway, Role::kArchive}}};
+  FleetEdit edit{cluster, [this](const NodeConfig& node) { return IssuedKeys{{get_issued_key(node.id)}}; }};
+  FleetDocument document;
+};
+
+TEST_F(FleetDocumentTest, UnchangedFleetKeepsItsVersion) {
+  const std::uint64_t version = document.header.version;
+  EXPECT_THAT(revise_document().changed_names, IsEmpty());
+  EXPECT_EQ(document.header.version, version);
+}
+
+TEST_F(FleetDocumentTest, AddedNodeChangesNoOtherMember) {
+  const FleetDocument base = document;
+  cluster.nodes.push_back({"gs-2", 4, Role::kStation});
+  EXPECT_THAT(revise_document().added_names, ElementsAre("gs-2"));
+  const FleetChanges changes{document.signed_header, {get_member(4).encoded}, true};
+  EXPECT_EQ(encode_fleet_document(apply_fleet_changes(base, changes)), encode_fleet_document(document));
+  EXPECT_LT(encode_tagged(changes).size(), 500);
+}
+
+TEST_F(FleetDocumentTest, EveryChangedByteIsRejected) {
+  const Bytes bytes = encode_fleet_document(document);
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
+    Bytes changed = bytes;
+    changed[index] ^= 1;
+    try {
+      // The flag has_orbital_members is not signed, and the members verify with either value.
+      EXPECT_EQ(decode_fleet_document(changed).members.size(), 3);
+      EXPECT_GE(index + 2, bytes.size());
+    } catch (const Error& error) {
+      EXPECT_EQ(error.get_code(), ErrorCode::kMalformedData);
+    }
+  }
+}
+
+TEST_F(FleetDocumentTest, RemovalCannotBeOmitted) {
+  const FleetDocument base = document;
+  cluster.nodes.erase(cluster.nodes.begin() + 1);
+  EXPECT_THAT(revise_document().removed_names, ElementsAre("gs"));
+  EXPECT_THAT(get_member(kStation).identity.keys, IsEmpty());
+  for (const bool has_orbital_members : {false, true})
+    EXPECT_THROW(apply_fleet_changes(base, {document.signed_header, {}, has_orbital_members}), Error);
+}
+
+TEST_F(FleetDocumentTest, OrbitalMemberOfAPartialDocumentNeedsItsCertificateAndCannotBeReplayed) {
+  FleetChanges old_changes = get_changes();
+  old_changes.has_orbital_members = false;
+  cluster.nodes[0].name = "renamed";
+  revise_document();
+  FleetChanges changes = get_changes();
+  changes.has_orbital_members = false;
+  const FleetDocument partial = apply_fleet_changes({}, changes);
+  changes.members = {old_changes.members.front()};
+  EXPECT_EQ(apply_fleet_changes(partial, changes).find_member(kSatellite)->identity.name, "renamed");
+  changes.members = {
+      sign_member({.id = kSatellite, .version = UINT64_MAX}, {}, get_issued_key(kStation))->encoded};
+  EXPECT_THROW(apply_fleet_changes(partial, changes), Error);
+}
+
+TEST_F(FleetDocumentTest, RemovedNodeReturnsOnlyWithANewKeyOrOnRequest) {
+  const ClusterConfig complete_cluster = cluster;
+  cluster.nodes.erase(cluster.nodes.begin() + 1);
+  revise_document();
+  cluster = complete_cluster;
+  EXPECT_THAT([&] { revise_document(); }, ThrowsMessage<Error>(HasSubstr("was removed")));
+  const FleetDocument removal = document;
+  edit.restored_nodes = {kStation};
+  EXPECT_THAT(revise_document().added_names, ElementsAre("gs"));
+  EXPECT_THAT(get_member(kStation).identity.keys, ElementsAre(old_key));
+  document = removal;
+  edit.restored_nodes.clear();
+  key_seeds[kStation] = 7;
+  EXPECT_THAT(revise_document().added_names, ElementsAre("gs"));
+  EXPECT_THAT(get_member(kStation).details.retired_keys, IsEmpty());
+}
+
+TEST_F(FleetDocumentTest, RoleCannotChange) {
+  cluster.nodes[1].role = Role::kArchive;
+  EXPECT_THAT([&] { revise_document(); }, ThrowsMessage<Error>(HasSubstr("a new id")));
+}
+
+TEST_F(FleetDocumentTest, RotationTakesEachStepAfterTheNodeHasConfirmedTheLast) {
+  stage_station_key();
+  EXPECT_THAT(get_member(kStation).identity.keys, ElementsAre(old_key, new_key));
+  for (int count = 0; count < 2; ++count) {
+    revise_document();
+    EXPECT_THAT(get_member(kStation).identity.keys, ElementsAre(new_key, old_key));
+  }
+  report_keys(kStation, {new_key, old_key});
+  EXPECT_THAT(revise_document().rotating_names, ElementsAre("sat", "archive"));
+  revise_document();
+  EXPECT_THAT(get_member(kStation).identity.keys, ElementsAre(new_key));
+  EXPECT_THAT(get_member(kStation).details.retired_keys, ElementsAre(old_key));
+}
+
+TEST_F(FleetDocumentTest, ProposalNeedsTheMembersOwnSignature) {
+  edit.requests_new_keys = true;
+  revise_document();
+  edit.reports[kSatellite].proposal =
+      sign_key_proposal(get_member(kSatellite), new_key, get_issued_key(kStation));
+  EXPECT_THAT(revise_document().changed_names, IsEmpty());
+}
+
+TEST_F(FleetDocumentTest, ActivationWaitsForANodeThatCouldNotCatchUp) {
+  stage_station_key();
+  edit.reports[kSatellite].fleet_version.reset();
+  EXPECT_THAT(revise_document().lagging_names, ElementsAre("sat"));
+  edit.reports[kSatellite].fleet_version = 1 << kFleetVersionTagBits;
+  cluster.crosslink_plan = "crosslinks.csv";
+  EXPECT_THAT(revise_document().lagging_names, ElementsAre("sat"));
+  cluster.crosslink_plan.clear();
+  EXPECT_THAT(revise_document().changed_names, ElementsAre("gs"));
+}
+
+}  // namespace
+}  // namespace obt

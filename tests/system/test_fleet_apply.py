@@ -1,0 +1,203 @@
+"""`obt fleet apply`, in a fleet whose nodes each have a cluster file and a key directory of their own."""
+
+import datetime
+
+import pytest
+from archive_cluster import ArchiveCluster, copy_path, remove_path
+from lab_support import PLAN_HEADER, find_free_port, start_obt, wait_until
+from mixed_cluster import MixedCluster, requires_old_release
+
+
+class DeployedCluster(ArchiveCluster):
+    """A node gets its files at its first start, and none later."""
+
+    def get_machine_directory(self, node):
+        return self.directory / "machines" / node
+
+    def start_command(self, node, *arguments, **options):
+        if arguments[0] != "serve":
+            return super().start_command(node, *arguments, **options)
+        machine = self.get_machine_directory(node)
+        if not machine.exists():
+            for name in ("cluster.toml", "plan.csv", f"keys/{node}"):
+                copy_path(self.directory / name, machine / name)
+            (self.directory / "data").mkdir(exist_ok=True)
+            for name in ("data", "archive"):
+                (machine / name).symlink_to(self.directory / name)
+        return start_obt(*arguments, "--cluster", machine / "cluster.toml", "--node", node, **options)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    cluster = DeployedCluster(tmp_path, None)
+    try:
+        cluster.start_nodes(*cluster.nodes)
+        yield cluster
+    finally:
+        cluster.kill_nodes(*cluster.processes)
+
+
+def add_node(cluster, name, node_id, role):
+    with cluster.cluster_file.open("a") as file:
+        file.write(
+            f'[[nodes]]\nname = "{name}"\nid = {node_id}\nrole = "{role}"\n'
+            f'listen = "127.0.0.1:{find_free_port()}"\napi = "127.0.0.1:{find_free_port()}"\n'
+        )
+    cluster.run_tool("keygen")
+
+
+def remove_node(cluster, name):
+    tables = cluster.cluster_file.read_text().split("[[nodes]]\n")
+    cluster.cluster_file.write_text("[[nodes]]\n".join(table for table in tables if f'"{name}"' not in table))
+
+
+def load_plan(cluster, *contacts):
+    start = datetime.datetime.now(datetime.UTC)
+    end = start + datetime.timedelta(hours=1)
+    rows = [f"{node},{station},{start.isoformat()},{end.isoformat()},100,20" for node, station in contacts]
+    (cluster.directory / "loaded.csv").write_text("\n".join([PLAN_HEADER, *rows, ""]))
+    cluster.run_command("archive-1", "plan", "load", cluster.directory / "loaded.csv")
+
+
+def apply_fleet(cluster, *options):
+    return cluster.run_json("archive-1", "fleet", "apply", *options)
+
+
+def list_nodes(cluster):
+    return {node["name"]: node for node in cluster.run_json("archive-1", "status")["nodes"]}
+
+
+def list_outdated_nodes(cluster):
+    return [name for name, node in list_nodes(cluster).items() if not node["has_current_fleet"]]
+
+
+def rotate_keys(cluster, *options, silent_nodes=()):
+    apply_fleet(cluster, "--rotate")
+    wait_until(lambda: apply_fleet(cluster, *options)["rotating"] == list(silent_nodes))
+
+
+def test_added_station_and_satellite_need_no_file_on_any_other_node(cluster):
+    apply_fleet(cluster)
+    public_keys = (cluster.directory / "keys/gs-01/public_keys").read_bytes()
+    add_node(cluster, "gs-02", 12, "station")
+    add_node(cluster, "sat-02", 2, "orbital")
+    assert (cluster.directory / "keys/gs-01/public_keys").read_bytes() == public_keys
+    assert apply_fleet(cluster)["added"] == ["sat-02", "gs-02"]
+    assert "has not reached" in (text := cluster.run_command("archive-1", "status").stdout)
+    assert "gs-02" in text.split("has not reached")[1].splitlines()[0]
+    cluster.start_nodes("gs-02", "sat-02")
+    load_plan(cluster, ("sat-01", "gs-02"), ("sat-02", "gs-02"))
+    wait_until(lambda: not list_outdated_nodes(cluster))
+    cluster.kill_nodes("gs-01")
+
+    cluster.publish_file("a")
+    cluster.run_command("sat-02", "push", cluster.cluster_file, "--stream", "s", "--timeout", 60)
+
+
+def test_removed_station_stays_out_after_restarts_and_disk_losses(cluster):
+    add_node(cluster, "gs-02", 12, "station")
+    apply_fleet(cluster)
+    cluster.start_nodes("gs-02")
+    wait_until(lambda: not list_outdated_nodes(cluster))
+    old_cluster_text = cluster.cluster_file.read_text()
+    remove_node(cluster, "gs-01")
+    assert apply_fleet(cluster)["removed"] == ["gs-01"]
+    wait_until(lambda: list(list_nodes(cluster)) == ["sat-01", "gs-02", "archive-1"])
+    wait_until(lambda: not list_outdated_nodes(cluster))
+    cluster.publish_file("a")
+    assert not cluster.list_problem_kinds() & {"node_unreachable", "peer_incompatible", "tcp_connect_failed"}
+
+    cluster.kill_nodes("gs-02")
+    for node in ("sat-01", "archive-1"):
+        cluster.wipe_node(node)
+    cluster.start_nodes("sat-01", "archive-1")
+    transfer = cluster.submit_file("b")
+    result = cluster.run_command("sat-01", "wait", transfer["id"], "--timeout", 2, expected_status=4)
+    assert cluster.get_status(transfer, "sat-01")["custody_bytes"] == 0, result.stdout
+    cluster.start_nodes("gs-02")
+    apply_fleet(cluster)
+    cluster.cluster_file.write_text(old_cluster_text)
+    assert "was removed" in cluster.run_command("archive-1", "fleet", "apply", expected_status=1).stderr
+
+
+def test_first_document_can_remove_a_satellite(cluster):
+    remove_node(cluster, "sat-01")
+    assert apply_fleet(cluster)["removed"] == ["sat-01"]
+    wait_until(lambda: not list_outdated_nodes(cluster))
+    assert list(list_nodes(cluster)) == ["gs-01", "archive-1"]
+
+
+def test_satellite_that_missed_two_rotations_catches_up_and_rotates(cluster):
+    apply_fleet(cluster)
+    wait_until(lambda: not list_outdated_nodes(cluster))
+    key_ids = [{name: node["key_id"] for name, node in list_nodes(cluster).items()}]
+    cluster.kill_nodes("sat-01")
+    for _ in range(2):
+        rotate_keys(cluster, silent_nodes=["sat-01"])
+        key_ids.append({name: node["key_id"] for name, node in list_nodes(cluster).items()})
+    assert all(len({ids[name] for ids in key_ids}) == 3 for name in ("gs-01", "archive-1"))
+    wait_until(lambda: list_outdated_nodes(cluster) == ["sat-01"])
+
+    cluster.start_nodes("sat-01")
+    cluster.publish_file("a")
+    wait_until(lambda: not apply_fleet(cluster)["rotating"])
+    assert list_nodes(cluster)["sat-01"]["key_id"] != key_ids[0]["sat-01"]
+    cluster.wipe_node("gs-01")
+    cluster.start_nodes("gs-01")
+    cluster.publish_file("b")
+    add_node(cluster, "sat-02", 2, "orbital")
+    apply_fleet(cluster)
+    cluster.start_nodes("sat-02")
+    cluster.run_command("sat-02", "push", cluster.cluster_file, "--stream", "s", "--timeout", 60)
+
+
+def test_node_that_has_lost_its_generated_key_returns_with_the_issued_one(cluster):
+    rotate_keys(cluster)
+    cluster.wipe_node("sat-01")
+    remove_path(cluster.get_machine_directory("sat-01"))
+    cluster.start_nodes("sat-01")
+    assert apply_fleet(cluster, "--restore-key", "sat-01")["changed"] == ["sat-01"]
+    cluster.publish_file("a")
+
+
+def test_replaced_key_locks_out_whoever_has_the_old_one(cluster):
+    apply_fleet(cluster)
+    remove_path(cluster.directory / "keys/gs-01")
+    cluster.run_tool("keygen")
+    apply_fleet(cluster)
+    wait_until(lambda: "peer_incompatible" in cluster.list_problem_kinds())
+    cluster.kill_nodes("gs-01")
+    remove_path(cluster.get_machine_directory("gs-01"))
+    cluster.start_nodes("gs-01")
+    cluster.publish_file("a")
+
+
+def test_document_of_another_fleet_key_is_refused(cluster):
+    remove_path(cluster.directory / "keys/fleet_secret_key")
+    assert "this node trusts" in cluster.run_command("archive-1", "fleet", "apply", expected_status=1).stderr
+    assert cluster.run_json("archive-1", "status")["fleet_version"] == 0
+
+
+@requires_old_release
+def test_fleet_of_the_previous_release_takes_the_document_as_its_nodes_upgrade(tmp_path):
+    cluster = MixedCluster(tmp_path)
+    try:
+        cluster.start_nodes(*cluster.nodes)
+        cluster.publish_file("a")
+        cluster.upgrade_nodes("archive-1")
+        cluster.upgrade_nodes("gs-01")
+        apply_fleet(cluster, "--rotate")
+        wait_until(lambda: apply_fleet(cluster)["lagging"] == ["sat-01"])
+        cluster.publish_file("b")
+        wait_until(lambda: list_outdated_nodes(cluster) == ["sat-01"])
+        assert "message_rejected" not in cluster.list_problem_kinds()
+
+        # The satellite has no fleet key, and the gateway no longer has the key that the satellite knows.
+        cluster.kill_nodes("sat-01")
+        wait_until(lambda: apply_fleet(cluster, "--force")["rotating"] == ["sat-01"])
+        assert not (tmp_path / "keys/sat-01/fleet_key").exists()
+        cluster.upgrade_nodes("sat-01")
+        cluster.publish_file("c")
+        wait_until(lambda: not apply_fleet(cluster)["rotating"])
+    finally:
+        cluster.kill_nodes(*cluster.processes)
