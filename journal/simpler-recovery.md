@@ -15,7 +15,7 @@ and a gateway verifies it before each append. What cannot be one job is the rest
 | Before | Now |
 |---|---|
 | Six observer lists and four registrations elsewhere, whose order mattered | `NodeEngine` has a handler for each event, and calls the role's. |
-| After one `accept`, every gateway loaded every log at each start, for ever. | A gateway loads the logs that it owns, and in a recovery those for which it has outcomes or state. It still reads all of them once, for its catalog. |
+| After one `accept`, every gateway loaded every log at each start, for ever. | A gateway loads the logs that it owns, and in a recovery those for which it has outcomes or state. It still reads all of them once, for its catalog. The gateway that leaves `store_rolled_back` first owns every node until the others follow, and so loads them too, until its restart. |
 | Each gateway sent every new receipt to every ground node, and dropped all beyond 64 a second. | Four stations and four gateways for each log, by rendezvous hashing among those in contact. With 256 stations and 32 gateways that is 8 copies instead of 287, by count; it was not timed. |
 | One `obt abandon` for each lost file | `obt abandon --lost`. It is no part of `prune --vanished`, which consumers run on a schedule, and which would then discard files that a satellite can still supply. |
 

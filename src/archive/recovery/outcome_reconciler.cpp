@@ -30,13 +30,11 @@ void validate_outcome(const TransferStatus& status) {
 
 }  // namespace
 
-OutcomeReconciler::OutcomeReconciler(NodeContext& context, const PeerTable& peers, MessageRouter& router,
-                                     ArchiveMonitor& monitor, const LogRecovery& recovery,
-                                     CatalogIndexer& indexer, Catalog& catalog,
+OutcomeReconciler::OutcomeReconciler(NodeContext& context, MessageRouter& router, ArchiveMonitor& monitor,
+                                     const LogRecovery& recovery, CatalogIndexer& indexer, Catalog& catalog,
                                      std::shared_ptr<ObjectStore> store, Publisher& publisher,
                                      std::function<bool(NodeId)> is_survey_blocked)
     : context_(context),
-      peers_(peers),
       router_(router),
       monitor_(monitor),
       recovery_(recovery),
@@ -54,17 +52,11 @@ OutcomeReconciler::OutcomeReconciler(NodeContext& context, const PeerTable& peer
 
 void OutcomeReconciler::handle_new_epoch() {
   for (auto& [node, state] : nodes_) state.next_query_time = {};
-  handle_ownership_change();
-}
-
-// Only its owner reopens a log, so no other gateway needs to load it.
-void OutcomeReconciler::handle_ownership_change() {
-  if (monitor_.get_epoch() == 0) return;
-  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
-    if (peers_.select_gateway(node) == context_.self) publisher_.get_node(node);
-  }
   problem_timer_.arm_after(kProblemInterval);
 }
+
+// A gateway loads the logs that it takes over, which may be closed.
+void OutcomeReconciler::handle_ownership_change() { problem_timer_.arm_after(kProblemInterval); }
 
 std::optional<Reason> OutcomeReconciler::find_wait_reason(NodeId orbital_node) const {
   if (monitor_.get_epoch() == 0 || !context_.is_orbital(orbital_node) ||

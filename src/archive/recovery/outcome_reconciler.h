@@ -10,9 +10,9 @@ namespace obt {
 
 class OutcomeReconciler {
  public:
-  OutcomeReconciler(NodeContext& context, const PeerTable& peers, MessageRouter& router,
-                    ArchiveMonitor& monitor, const LogRecovery& recovery, CatalogIndexer& indexer,
-                    Catalog& catalog, std::shared_ptr<ObjectStore> store, Publisher& publisher,
+  OutcomeReconciler(NodeContext& context, MessageRouter& router, ArchiveMonitor& monitor,
+                    const LogRecovery& recovery, CatalogIndexer& indexer, Catalog& catalog,
+                    std::shared_ptr<ObjectStore> store, Publisher& publisher,
                     std::function<bool(NodeId orbital_node)> is_survey_blocked);
 
   void handle_new_epoch();
@@ -64,7 +64,6 @@ class OutcomeReconciler {
   void report_closed_logs();
 
   NodeContext& context_;
-  const PeerTable& peers_;
   MessageRouter& router_;
   ArchiveMonitor& monitor_;
   const LogRecovery& recovery_;

@@ -37,7 +37,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
              agent_.ledger, publication_.get_publisher(),
              {[this] { agent_.signals.broadcast_status(); },
               std::bind_front(&GatewayRole::handle_space_blockage, this)}),
-      reconciler_(agent_.context, agent_.peers, agent_.router, archive_monitor_, publication_.get_recovery(),
+      reconciler_(agent_.context, agent_.router, archive_monitor_, publication_.get_recovery(),
                   publication_.get_indexer(), catalog_, archive.get_object_store(),
                   publication_.get_publisher(),
                   [this](NodeId node) { return survey_.find_wait_reason(node).has_value(); }),

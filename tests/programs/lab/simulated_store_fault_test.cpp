@@ -21,6 +21,45 @@ TEST_P(SimulatedStoreFaultTest, RunningGatewayDetectsARestoreJustAfterAPublicati
   }
 }
 
+// Only the witnesses of its log know of the second push: the satellite has no further pass.
+TEST_P(SimulatedStoreFaultTest, FewOfManyStationsRevealARestoreToANewGateway) {
+  for (int index = 3; index <= 12; ++index)
+    scenario.nodes.push_back({fmt::format("gs-{}", index), Role::kStation});
+  add_pass(kStation, 1s, 12s);
+  add_push(1000);
+  add_push(1000, 7s);
+  scenario.duration = 40s;
+  scenario.events = {{20s, kWipe, kArchive, 2s}};
+  simulation_case.store_faults = {{StoreFaultType::kRestore, 20s, 5s}};
+  bool is_noticed = false;
+  options.inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
+    if (context.get_time() < scenario.duration && nodes.at(kArchive).is_running())
+      is_noticed |= nodes.at(kArchive).get_engine().is_store_rolled_back();
+  };
+  run_fleet();
+  EXPECT_TRUE(is_noticed);
+}
+
+TEST_P(SimulatedStoreFaultTest, RestartedGatewayLoadsOnlyItsOwnLogsAfterARestore) {
+  constexpr NodeId kOtherGateway = kArchive + 1;
+  constexpr std::size_t kSatelliteCount = 8;
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  for (std::size_t index = 2; index <= kSatelliteCount; ++index)
+    scenario.nodes.push_back({fmt::format("sat-{}", index), Role::kOrbital});
+  add_pass(kStation, 1s, 40s);
+  add_push(1000);
+  add_push(1000, 7s);
+  add_push(1000, 30s);
+  simulation_case.store_faults = {{StoreFaultType::kRestore, 10s, 5s}};
+  scenario.events = {{25s, kKill, kOtherGateway, 1s}};
+  std::size_t loaded_count = 0;
+  options.inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
+    if (context.get_time() == 39s) loaded_count = nodes.at(kOtherGateway).get_engine().list_log_ends().size();
+  };
+  EXPECT_EQ(run_fleet().rows[2].state, RowState::kVisible);
+  EXPECT_EQ(loaded_count, kSatelliteCount / 2);
+}
+
 TEST_P(SimulatedStoreFaultTest, NodeShowsThatItsCheckpointDoesNotFitIntoTheStore) {
   add_pass(kStation, 1s, 40s);
   add_push(400'000, 5s);
