@@ -280,7 +280,12 @@ void OutcomeReconciler::advance_cursor(const Comparison& comparison) {
       comparison;
   NodeState& state = nodes_[node];
   if (state.progress.epoch != monitor_.get_epoch()) return;
-  if (notice != FileNotice()) router_.send_message(node, notice);
+  FileNotice node_notice = notice;
+  // This gateway is about to publish such a file again, and the notice could arrive after that outcome.
+  std::erase_if(node_notice.missing_ids, [this](const TransferId& id) {
+    return monitor_.is_promotion_epoch() && !context_.store.get_durable_ranges(id).empty();
+  });
+  if (node_notice != FileNotice()) router_.send_message(node, node_notice);
   if (!notice.missing_ids.empty()) {
     // A station that has released such a push would refuse the copy that the node may still hold.
     for (const NodeId station : context_.cluster.list_nodes(Role::kStation))
