@@ -422,6 +422,7 @@ HttpResponse prune_files(const ApiCall& call) {
   } else {
     const RetentionOptions options{.check_cancellation = [&] { require_connection(call); },
                                    .report_damage = report_damage,
+                                   .is_mirrored = std::bind_front(&ApiCall::has_mirrored_file, &call),
                                    .thread_count = kRetentionThreadCount};
     const bool was_catalog_full = !can_write_catalog(call.node.get_catalog());
     const auto delete_expired_files = [&] {

@@ -33,6 +33,7 @@ struct ApiCall {
   void check_mirror() const;
   void confirm_mirrored_deletions() const;
   void confirm_mirrored_shards(const std::vector<std::string>& objects) const;
+  bool has_mirrored_file(const TransferStatus& push) const;
   NodeNameLookup get_name_lookup() const;
   NodeId get_node_parameter() const;    // kNoNode if `node` is absent.
   TransferStatus get_transfer() const;  // Throws kNotFound.

@@ -17,6 +17,12 @@ std::shared_ptr<StoreMirror> find_required_mirror(NodeRuntime& node) {
 
 void ApiCall::check_mirror() const { find_required_mirror(node); }
 
+bool ApiCall::has_mirrored_file(const TransferStatus& push) const {
+  const MirrorDriver* driver = nullptr;
+  node.run_on_engine([&](Engine& engine) { driver = engine.find_store_mirror(); });
+  return driver != nullptr && driver->has_mirrored_file(push);
+}
+
 void ApiCall::confirm_mirrored_deletions() const {
   const auto error = node.call_engine<std::optional<Error>>([](Engine& engine, const auto& callback) {
     MirrorDriver* driver = engine.find_store_mirror();

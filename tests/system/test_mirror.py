@@ -193,3 +193,22 @@ def test_only_a_complete_mirror_is_promoted_and_no_node_serves_one(cluster):
     assert "first copy" in cluster.run_tool("archive", "promote", expected_status=1).stderr
     cluster.start_nodes("archive-1")
     assert "it is a mirror" in cluster.put_shard("refused", b"1", expected_status=1).stderr
+
+
+def test_prune_deletes_from_both_stores(cluster):
+    start_with_mirror(cluster)
+    for name in ("first", "second", "third"):
+        cluster.publish_file(name)
+    cluster.run_command("archive-2", "prune", "sat-01/s", "--keep", 1)
+    assert cluster.primary.list_file_names() == cluster.mirror.list_file_names() == ["third"]
+
+
+def test_mirror_follows_an_epoch_of_the_primary(cluster):
+    start_with_mirror(cluster)
+    cluster.publish_file("first")
+    cluster.run_command("archive-2", "archive", "accept")
+    cluster.publish_file("second")
+    cluster.primary.stop_serving()
+    cluster.promote_store(cluster.mirror)
+    assert cluster.publish_file("third")["sequence"] == 3
+    assert cluster.list_files() == {1: "first", 2: "second", 3: "third"}

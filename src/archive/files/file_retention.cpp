@@ -306,8 +306,10 @@ class RetentionScan {
     if (state.condition == kAbsent) return false;
     if (state.condition == kUnavailable) throw Error(ErrorCode::kUnavailable, "{}", state.cause);
     const bool is_unchanged = state.condition == kPresent;
+    const bool is_only_evidence = is_unchanged && needs_evidence && kept_files.required_count == 1;
+    const bool is_mirrored = is_only_evidence && options_.is_mirrored(state.push);
     const bool should_hash = is_unchanged
-                                 ? needs_evidence && kept_files.required_count == 1
+                                 ? is_only_evidence && !is_mirrored
                                  : needs_evidence || !files_.list_other_pushes_at_path(state.push).empty();
     const std::string reason = state.condition == kDamaged ? state.cause
                                : should_hash               ? hash_file(state.push)
@@ -320,7 +322,7 @@ class RetentionScan {
       report_damage(file, reason);
       return false;
     }
-    kept_files.evidence += should_hash ? kRequiredEvidence : 1;
+    kept_files.evidence += should_hash || is_mirrored ? kRequiredEvidence : 1;
     return true;
   }
 

@@ -29,19 +29,22 @@ using ExpiredFileVisitor =
     std::function<void(std::vector<TransferStatus> files, const BlockingJob& confirm_kept_files)>;
 
 // No two calls of these functions, or of the visitor, overlap.
+using FileCheck = std::function<bool(const TransferStatus&)>;  // It may block, and is thread-safe.
+
 struct RetentionOptions {
   std::function<void()> check_cancellation = [] {};  // See PublishedFiles::verify_file().
   // For each damaged file that does not count toward kept_count. Such a file does not expire.
   std::function<void(const TransferStatus&, const std::string& reason)> report_damage = [](auto&&...) {};
+  FileCheck is_mirrored = [](const TransferStatus&) { return false; };
   int thread_count = 1;
 };
 
 inline constexpr int kRetentionThreadCount = 32;  // A stream's time is mostly the latency of the store.
 
 // A push expires only behind kept_count files that are complete and whose order is proven. One of them has
-// just been hashed, or two have not been written since their verification. The catalog only proposes files,
-// and a stream for which it proposes none costs no request to the store. A batch may have files of several
-// streams.
+// just been hashed, or is in the mirror too, or two have not been written since their verification. The
+// catalog only proposes files, and a stream for which it proposes none costs no request to the store. A batch
+// may have files of several streams.
 void visit_expired_files(const PublishedFiles& files, std::span<const RetentionTask> tasks,
                          const ExpiredFileVisitor& visitor, const RetentionOptions& options = {});
 // The same for each stream that `query` selects, and for the members of groups in them.

@@ -25,12 +25,13 @@ RetentionRule create_retention_rule(const RetentionPolicy& policy, WallTime now)
 
 RetentionEnforcer::RetentionEnforcer(const NodeContext& context, const PeerTable& peers, Catalog& catalog,
                                      std::shared_ptr<ObjectStore> store,
-                                     std::function<bool()> can_read_archive)
+                                     std::function<bool()> can_read_archive, FileCheck is_mirrored)
     : context_(context),
       peers_(peers),
       catalog_(catalog),
       store_(std::move(store)),
       can_read_archive_(std::move(can_read_archive)),
+      is_mirrored_(std::move(is_mirrored)),
       job_(context.loop, context.problems,
            {.problem_kind = kRetentionFailed,
             .action = "apply the retention rules",
@@ -203,8 +204,9 @@ void RetentionEnforcer::run_tasks(std::span<const RetentionTask> tasks, NodeCurs
     label != nullptr ? add_damage(group_cursors.at({label->group, label->history_id}))
                      : add_damage(cursors.at(file.node_name).streams.at(file.stream));
   };
-  visit_expired_files(files_, tasks, delete_batch,
-                      {.report_damage = report_damage, .thread_count = kRetentionThreadCount});
+  visit_expired_files(
+      files_, tasks, delete_batch,
+      {.report_damage = report_damage, .is_mirrored = is_mirrored_, .thread_count = kRetentionThreadCount});
   for (const RetentionTask& task : tasks) {
     const std::optional<Duration> delay = find_next_expiry_delay(files_, task);
     if (!delay) continue;

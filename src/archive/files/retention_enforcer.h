@@ -13,7 +13,8 @@ class RetentionEnforcer {
  public:
   // can_read_archive is false while the gateway catches up, or its store has a fault other than being full.
   RetentionEnforcer(const NodeContext& context, const PeerTable& peers, Catalog& catalog,
-                    std::shared_ptr<ObjectStore> store, std::function<bool()> can_read_archive);
+                    std::shared_ptr<ObjectStore> store, std::function<bool()> can_read_archive,
+                    FileCheck is_mirrored);
 
  private:
   // A stream is examined again only if it has a newer file, or when a time is reached.
@@ -75,6 +76,7 @@ class RetentionEnforcer {
   const std::shared_ptr<ObjectStore> store_;
   const PublishedFiles files_{catalog_, store_};
   const std::function<bool()> can_read_archive_;
+  const FileCheck is_mirrored_;
   std::set<std::string> damaged_paths_;
   // The loop's thread reads these only between attempts.
   RetentionPolicies policies_{*store_};

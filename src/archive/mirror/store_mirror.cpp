@@ -10,6 +10,7 @@
 #include "archive/recovery/archive_identity.h"
 #include "archive/shards/shard_records.h"
 #include "archive/status/status_text.h"
+#include "base/core/rounding.h"
 #include "format/manifest/base_key.h"
 
 namespace obt {
@@ -265,6 +266,16 @@ bool StoreMirror::is_deleted(const std::string& node_name, const TransferId& id)
   index_new_records(environment_.catalog, primary_, node_name);
   files_.apply_new_deletions();
   return environment_.catalog.read_status(id).value_or(TransferStatus()).is_deleted;
+}
+
+bool StoreMirror::has_file(const TransferStatus& push) {
+  const Content& content = push.content.value();
+  const Range last_byte{subtract_saturating(content.size_bytes, 1), content.size_bytes};
+  if (last_byte.empty()) return false;  // Hashing it costs nothing.
+  std::uint64_t read_bytes = 0;
+  mirror_.read_object_range({format_file_key(push), content.sha256, content.is_directory}, last_byte,
+                            [&](ByteView bytes) { read_bytes += bytes.size(); });
+  return read_bytes == last_byte.size();
 }
 
 std::set<TransferId> StoreMirror::ensure_files(const std::vector<TransferStatus>& pushes) {

@@ -64,6 +64,7 @@ class StoreMirror {
   // The mirror's log has `pushes`. Copies the files that it lacks, and returns those that the primary lacks
   // too.
   std::set<TransferId> ensure_files(const std::vector<TransferStatus>& pushes);
+  bool has_file(const TransferStatus& push);  // With its last byte.
   // Gives those names the versions that they have in the primary, and then calls check_state().
   void confirm_shard_names(const std::vector<std::string>& objects);
 

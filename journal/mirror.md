@@ -1,0 +1,56 @@
+# The mirror
+
+A release or an acknowledgment waits until a second store has what it confirms. Code: `archive/mirror/` (blocking, per
+store) and `roles/gateway/mirror/` (scheduling, problems). `archive/backup/` does the copying for both the mirror and
+`obt archive copy`: `follow_logs()` for batches, `copy_shard_names()` for puts, and `copy_archive()` for a first copy.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| What waits | Visibility; only releases and replies | Releases. A dead mirror then costs station space, and consumers keep getting files until a gateway is full. |
+| Where the bytes come from | Write each verified part to both stores; read the primary again | Read again. See the limits below. |
+| The cursor | A record for each log; the end of the mirror's log | The log's end. It costs no write, and cannot disagree with the data. A gateway compares the last record in both stores when it finds an end that it did not write. |
+| The fence | A seal at the end of every log; one role record | One record. A gateway reads it after its writes, and `promote` surveys the logs after writing it. One of the two sees the other. Seals need one write a log and miss logs that do not exist yet. |
+| Who decides that confirmations wait | The cluster file; the primary's role record | The record. A gateway with a stale file then blocks releases, and cannot silently confirm with one copy. Detaching is a command. |
+| When a first copy is complete | After a delay; after every gateway's acknowledgment | Acknowledgments. A paused gateway can release without the mirror at any later time. |
+| Pushes that the mirror lacks | Restate them as missing, as `accept` does; forget them; mark them missing in the catalog alone | The last. A restatement moves the stream's cursor past them, so successors would overtake them. Forgetting would repeat their events. |
+| Bases and spilled ranges | Mirror them; not | Not. They double the traffic of checkpoints, and both can be made or sent again. |
+| New record kinds | Copy unknown keys; copy named ones | Named ones. `custody/`, `packs/`, `log_nodes/` and `pull_snapshots/` must not or need not be copied. Records of existing logs are copied as bytes, so new fields need no code. A new log needs a line in `MirrorDriver::follow_receipts()`, and a record that names other keys one in `list_pull_references()`. |
+
+## Limits and measurements
+
+docs/benchmarks.md has the table, from one run at a load average of 120 on 32 cores.
+
+- **Bytes.** The minimum is one write to each store. Reading again adds one read of the primary, in its own region:
+  3 transfers of each byte through the gateway's network interface instead of 2, beside the one from the station.
+- **Delay.** Writing to both would hide the copy behind the pass. Reading again delays the release by the file's size
+  over the copy rate: 1.1 to 1.2 s for 256 MiB here, or about 230 MB/s for one file, with one SHA-256 stream and four parts in
+  flight. That is 3 minutes for 40 GB, so a large push is usually released one pass later than without a mirror.
+  Files are copied in parallel, four large ones for each gateway.
+- **Why not both at once.** Staging resumes after a restart, retries single parts, and can be a hard link or a
+  server-side copy. Each would need a second state, a slow mirror would hold the parts' memory and so delay visibility,
+  and catching up needs the read path anyway. It is the next step if the release of large files must be faster.
+- **Requests.** A lone small push costs 13 requests to the mirror and 4 more to the primary. The minimum is 3 (object,
+  commit, fence). The rest is the staged upload with its intent, which lets a promoted store finish an interrupted batch,
+  and the probes for the log's end. Those of the log and the fence are shared by a batch.
+- **Idle.** 0.6 requests a second to the mirror and 0.4 more to the primary, whatever the fleet's size: both roles every
+  5 s, and the end of one log every 10 s.
+
+## What the simulator and the tests found
+
+- The role was cached by its record's number. An emptied and reattached store had the same number, so a gateway marked
+  the new mirror as detached. The record's content is now compared, which also replaced a listing by two reads.
+- An exposure whose rename had succeeded before an error was found present, and committed without a sync.
+- After `accept`, a gateway that is not the owner drops its part of a lost file. After a promotion that part can be a
+  custody copy for which a station has evicted its own, so it is kept.
+- A shard's checkpoint record is no cache: a pull fails without it.
+- A notice that a file is missing could overtake the outcome of its second publication.
+- A former primary's put wrote its shard to the promoted store before it met the fence. The role is now read first too.
+
+## Not done
+
+- The simulator combines a mirror with no restore, expiry, unmount or damaged record of the primary.
+- Gateways that kept their disks list a push as `failed` until it is published again, and `abandon --lost` would take it.
+- `archive copy` keeps its own planning of deletions for a full or damaged destination (`file_copy.cpp`). A mirror needs
+  none, because it stops at the first file that it cannot copy, and a backup must continue.
