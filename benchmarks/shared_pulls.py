@@ -99,13 +99,19 @@ def run_fleet(arguments: argparse.Namespace, root: Path) -> None:
     scale = planned_fleet.Scale(arguments.time_scale, arguments.bandwidth_scale, arguments.hours * 3600, 0)
     geometry = GEOMETRIES[arguments.geometry]
     push_times = write_case(root / "plan", geometry, arguments.seed)
+    if arguments.plane is not None:
+        push_times = dict(sorted(push_times.items())[arguments.plane :: geometry.plane_count])
     pushes = sorted((t, node) for node, times in push_times.items() for t in times if t < scale.push_period_s)
     run_scheduler(root / "plan", "plan.csv", "")
     plan = read_contacts(root / "plan" / "plan.csv", ORIGIN)
     match_passes(plan, read_contacts(root / "plan" / "visibility.csv", ORIGIN))
+    plan = [contact for contact in plan if contact.node in push_times]
     directory = root / "fleet"
     planned_fleet.write_scenario(scale, directory, plan, pushes, arguments.seed)
     planned_fleet.write_rings(scale, directory, geometry, arguments.ring_mbps)
+    for path in (directory / "crosslink_plan.csv", directory / "crosslinks.csv"):
+        header, *rows = path.read_text().splitlines()
+        write_lines(path, [header, *(row for row in rows if row.split(",")[0] in push_times)])
     size_bytes = round(arguments.shard_gb * 1e9 * scale.bandwidth / scale.time)
     shard_count = round(arguments.offered_gb_per_day / arguments.shard_gb * scale.push_period_s / DAY_S)
     rows = (directory / "transfers.csv").read_text().splitlines()[1:]
@@ -121,7 +127,8 @@ def run_fleet(arguments: argparse.Namespace, root: Path) -> None:
         sum(is_visible[begin : begin + shard_count]) * arguments.shard_gb * DAY_S / scale.push_period_s
         for begin in range(0, len(is_visible), shard_count)
     ]
-    factor = scale.time / scale.bandwidth * DAY_S / scale.push_period_s / geometry.plane_count / 1e9
+    ring_count = len(push_times) / geometry.plane_size
+    factor = scale.time / scale.bandwidth * DAY_S / scale.push_period_s / ring_count / 1e9
     mean_volume = sum(volumes) / len(volumes)
     print(
         f"gb_per_node_day={mean_volume:.0f} lowest={min(volumes):.0f} highest={max(volumes):.0f} "
@@ -177,6 +184,7 @@ def main() -> None:
     ring.set_defaults(run=run_ring)
     fleet = commands.add_parser("fleet", help="The GB a day that each of 48 satellites gets")
     fleet.add_argument("--geometry", choices=GEOMETRIES, default="sun-synchronous")
+    fleet.add_argument("--plane", type=int, help="Run only the ring with this index")
     fleet.add_argument("--time-scale", type=float, default=100, help="The factor of time compression")
     fleet.add_argument("--bandwidth-scale", type=float, default=0.05)
     fleet.add_argument("--hours", type=float, default=6)
