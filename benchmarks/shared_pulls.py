@@ -133,7 +133,7 @@ def run_fleet(arguments: argparse.Namespace, root: Path) -> None:
     print(
         f"gb_per_node_day={mean_volume:.0f} lowest={min(volumes):.0f} highest={max(volumes):.0f} "
         f"bound={report['uplink']['capacity_bytes'] * factor:.0f} "
-        f"crossings={report['uplink']['sent_bytes'] * factor / mean_volume:.3f} "
+        f"feedback={report['feedback_fraction']:.3f} "
         f"mean_push_wait_min={report['mean_push_latency_s'] * scale.time / 60:.1f} {format_outcome(report)}"
     )
 
@@ -186,8 +186,8 @@ def main() -> None:
     fleet.add_argument("--geometry", choices=GEOMETRIES, default="sun-synchronous")
     fleet.add_argument("--plane", type=int, help="Run only the ring with this index")
     fleet.add_argument("--time-scale", type=float, default=100, help="The factor of time compression")
-    fleet.add_argument("--bandwidth-scale", type=float, default=0.05)
-    fleet.add_argument("--hours", type=float, default=6)
+    fleet.add_argument("--bandwidth-scale", type=float, default=0.2)
+    fleet.add_argument("--hours", type=float, default=4)
     fleet.add_argument("--shard-gb", type=float, default=2)
     fleet.add_argument("--offered-gb-per-day", type=float, default=720)
     fleet.set_defaults(run=run_fleet)

@@ -114,6 +114,15 @@ TEST_P(SimulatedNeighborTest, FileInAnInboxReachesANodeThreeHopsAwayWhoeverOrder
   EXPECT_TRUE(statuses[0].neighbor_bytes.empty());
 }
 
+TEST_P(CompactNeighborTest, DataSetOfARingCrossesOnceAlthoughItsFetcherIsKilled) {
+  scenario = read_scenario("scenarios/shared_data_set");
+  std::map<std::string, std::uint64_t> sizes;
+  for (const ScenarioTransfer& pull : scenario.transfers) sizes[pull.object] = pull.size_bytes;
+  double data_set_bytes = 0;
+  for (const auto& [object, size_bytes] : sizes) data_set_bytes += size_bytes;
+  EXPECT_LT(count_crossings() * kFileBytes, 1.2 * data_set_bytes);
+}
+
 TEST_P(CompactNeighborTest, NodesThatPullInOppositeOrdersDoNotWaitForEachOther) {
   add_pass(kStation, 1s, 12s);
   for (const auto& [distance, object] : {std::pair(1, "first"), {1, "second"}, {3, "second"}, {3, "first"}})
@@ -143,6 +152,23 @@ TEST_P(CompactNeighborTest, FetcherThatGetsNoUplinkIsReplaced) {
                                                                      : std::optional<Duration>(0s);
   };
   EXPECT_EQ(run_fleet().rows[1].state, RowState::kVisible);
+}
+
+TEST_P(CompactNeighborTest, FetcherThatSpendsItsUplinkOnOtherFilesIsReplaced) {
+  add_pass(kStation, 1s, 75s);
+  ScenarioTransfer& large_pull = add_pull(1, "large");
+  large_pull.size_bytes = 20 * kFileBytes;
+  large_pull.priority = 2;
+  large_pull.stream = "urgent";
+  add_pull(1, "shard").priority = 1;
+  add_pull(0, "shard");
+  Duration wait_end{};
+  inject_fault = [&](const SimulationContext& context, SimulatedNodes&) {
+    if (statuses[2].reason.code == ReasonCode::kWaitingForNeighbor && context.get_time() < 50s)
+      wait_end = context.get_time();
+  };
+  EXPECT_LT(count_crossings(), 21.2);
+  EXPECT_NEAR(to_seconds(wait_end), 31, 3);
 }
 
 TEST_P(CompactNeighborTest, WrongFileFromAHolderCostsOnlyTime) {

@@ -1,5 +1,7 @@
 #include "roles/orbital/neighbors/neighbor_cache.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "roles/orbital/neighbors/fetcher_election.h"
@@ -16,6 +18,7 @@ constexpr Duration kMinimumAnnouncementInterval = 100ms;
 constexpr std::uint64_t kCrosslinkBytesPerAnnouncedByte = 20;  // All announcements take 5% at most.
 constexpr Duration kDiscoveryMargin = 60ms;
 constexpr std::uint64_t kToleratedMissCount = 4;
+constexpr Duration kFetcherIdleTimeout = 30s;  // On the contact clock.
 constexpr BitRate kSlowestPublicationRate = BitRate::from_mbps(32);  // Of a text shard on one core.
 
 PassClaim describe_claim(const CustodyEntry& entry) {
@@ -159,6 +162,7 @@ void NeighborCache::update_state() {
     uplink_idle_time_ += directory_.get_contact_time() - previous_contact_time;
   }
   fetcher_.expire_reads();
+  exclude_idle_fetchers(directory_.get_contact_time() - previous_contact_time);
 
   const std::vector<CustodyEntry*> entries = list_tracked_pulls();
   StreamFetchers stream_fetchers;
@@ -215,6 +219,7 @@ void NeighborCache::update_pull(CustodyEntry& entry, Pull& pull, StreamFetchers&
                      ? select_fetcher(entry, has_waiting_predecessor ? stream_fetcher->second : kNoNode)
                      : kNoNode;
   if (pull.fetcher != kNoNode) stream_fetchers[request.stream] = pull.fetcher;
+  record_fetcher_progress(*request.content, pull);
   // A whole payload is claimed until its file is visible, unless that depends on another node.
   pull.is_claimed = is_due && pull.fetcher == kNoNode && !is_supplied &&
                     !(missing_ranges.empty() && has_waiting_predecessor);
@@ -240,7 +245,7 @@ NodeId NeighborCache::select_fetcher(const CustodyEntry& entry, NodeId stream_fe
     const NodeId node = listing.member->node;
     const ContentState& state = *listing.state;
     if (node == stream_fetcher && state.is_pulled && !state.is_due) return node;
-    if (!state.claim) continue;
+    if (!state.claim || excluded_fetchers_.contains(node)) continue;
     const FetchCandidate other{node,
                                *state.claim,
                                is_stalled(listing, content),
@@ -261,6 +266,37 @@ bool NeighborCache::is_stalled(const NeighborDirectory::Listing& listing, const 
     return idle_time >
            kUplinkStallTimeout + *compute_transmission_time(content.size_bytes, kSlowestPublicationRate);
   return listing.member->announcement.is_stalled || idle_time > kUplinkStallTimeout;
+}
+
+void NeighborCache::record_fetcher_progress(const Content& content, Pull& pull) {
+  for (const auto& [member, state] : directory_.list_neighbors(content.sha256)) {
+    if (member->node != pull.fetcher) continue;
+    const Range payload{0, std::min(state->payload_bytes, 2 * content.size_bytes + kMebibyte)};
+    const std::uint64_t segment_count = (state->payload_ranges & payload).count_bytes() / kMinimumSegmentBytes;
+    if (segment_count * kMinimumSegmentBytes > pull.fetched_bytes) fetcher_idle_time_ = 0s;
+    pull.fetched_bytes = std::max(pull.fetched_bytes, segment_count * kMinimumSegmentBytes);
+    if (state->payload_ranges.contains_range(payload)) {
+      tolerated_publication_time_ = std::max(
+          tolerated_publication_time_, *compute_transmission_time(content.size_bytes, kSlowestPublicationRate));
+    }
+  }
+}
+
+// A fetcher that announces progress on its uplink may spend it on other files, or lie.
+void NeighborCache::exclude_idle_fetchers(Duration elapsed_contact_time) {
+  if (pulls_.empty()) excluded_fetchers_.clear();
+  const Duration timeout = kFetcherIdleTimeout + std::exchange(tolerated_publication_time_, 0s);
+  std::set<NodeId> fetchers;
+  for (const auto& [id, pull] : pulls_) {
+    if (pull.fetcher != kNoNode) fetchers.insert(pull.fetcher);
+  }
+  if (std::exchange(neighbor_bytes_, context_.counters.neighbor_received_bytes) != neighbor_bytes_ || pulls_.empty())
+    fetcher_idle_time_ = 0s;
+  if (!fetchers.empty()) fetcher_idle_time_ += elapsed_contact_time;
+  if (fetcher_idle_time_ <= timeout) return;
+  for (const NodeId node : fetchers) spdlog::info("event=fetcher_timeout node={}", context_.get_name(node));
+  excluded_fetchers_.merge(fetchers);
+  fetcher_idle_time_ = 0s;
 }
 
 // Until the farthest neighbor has answered an announcement.

@@ -37,6 +37,7 @@ class NeighborCache final : private NeighborClient {
     bool is_deferred = false;  // All of it.
     NodeId fetcher = kNoNode;  // The neighbor that it waits for.
     IntervalSet deferred_ranges;
+    std::uint64_t fetched_bytes = 0;  // The most of its payload that a fetcher has announced.
   };
   using StreamFetchers = std::map<std::string, NodeId>;
 
@@ -49,6 +50,8 @@ class NeighborCache final : private NeighborClient {
   void update_pull(CustodyEntry& entry, Pull& pull, StreamFetchers& stream_fetchers);
   NodeId select_fetcher(const CustodyEntry& entry, NodeId stream_fetcher);
   bool is_stalled(const NeighborDirectory::Listing& listing, const Content& content) const;
+  void record_fetcher_progress(const Content& content, Pull& pull);
+  void exclude_idle_fetchers(Duration elapsed_contact_time);
   Duration compute_discovery_delay() const;
   Announcement compose_announcement(const std::vector<CustodyEntry*>& entries);
   void send_announcement(const std::vector<CustodyEntry*>& entries);
@@ -69,6 +72,10 @@ class NeighborCache final : private NeighborClient {
   std::uint64_t miss_count_ = 0;  // The latest pulls in succession that no neighbor shared.
   std::uint64_t uplink_bytes_ = 0;
   Duration uplink_idle_time_{};  // With claims, on the contact clock.
+  std::uint64_t neighbor_bytes_ = 0;
+  Duration fetcher_idle_time_{};  // While pulls wait for fetchers, on the contact clock.
+  Duration tolerated_publication_time_{};
+  std::set<NodeId> excluded_fetchers_;  // Until no pull is left.
   std::uint64_t undecrypted_bytes_ = 0;
   Announcement announcement_;
   Duration announcement_interval_{};
