@@ -1,5 +1,6 @@
 // Pulls that orbital nodes serve to one another. They form a chain, and kSatellite at its end has the passes.
 #include "format/manifest/hash_chain.h"
+#include "programs/lab/scenario_file.h"
 #include "programs/lab/simulated_fleet.h"
 
 namespace obt {
