@@ -157,7 +157,7 @@ TEST_P(CompactNeighborTest, FetcherThatGetsNoUplinkIsReplaced) {
 
 TEST_P(CompactNeighborTest, FetcherThatSpendsItsUplinkOnOtherFilesIsReplaced) {
   add_pass(kStation, 1s, 75s);
-  ScenarioTransfer& large_pull = add_pull(1, "large");
+  ScenarioTransfer& large_pull = add_pull(1, "large", 2500ms);
   large_pull.size_bytes = 20 * kFileBytes;
   large_pull.priority = 2;
   large_pull.stream = "urgent";
@@ -169,7 +169,7 @@ TEST_P(CompactNeighborTest, FetcherThatSpendsItsUplinkOnOtherFilesIsReplaced) {
       wait_end = context.get_time();
   };
   EXPECT_LT(count_crossings(), 21.2);
-  EXPECT_NEAR(to_seconds(wait_end), 31, 3);
+  EXPECT_NEAR(to_seconds(wait_end), 33, 3) << testing::PrintToString(reasons);
 }
 
 TEST_P(CompactNeighborTest, WrongFileFromAHolderCostsOnlyTime) {
