@@ -18,7 +18,7 @@ constexpr Duration kMinimumAnnouncementInterval = 100ms;
 constexpr std::uint64_t kCrosslinkBytesPerAnnouncedByte = 20;  // All announcements take 5% at most.
 constexpr Duration kDiscoveryMargin = 60ms;
 constexpr std::uint64_t kToleratedMissCount = 4;
-constexpr Duration kFetcherIdleTimeout = 30s;  // On the contact clock.
+constexpr Duration kFetcherIdleTimeout = 30s;                        // On the contact clock.
 constexpr BitRate kSlowestPublicationRate = BitRate::from_mbps(32);  // Of a text shard on one core.
 
 PassClaim describe_claim(const CustodyEntry& entry) {
@@ -272,12 +272,14 @@ void NeighborCache::record_fetcher_progress(const Content& content, Pull& pull) 
   for (const auto& [member, state] : directory_.list_neighbors(content.sha256)) {
     if (member->node != pull.fetcher) continue;
     const Range payload{0, std::min(state->payload_bytes, 2 * content.size_bytes + kMebibyte)};
-    const std::uint64_t segment_count = (state->payload_ranges & payload).count_bytes() / kMinimumSegmentBytes;
+    const std::uint64_t segment_count =
+        (state->payload_ranges & payload).count_bytes() / kMinimumSegmentBytes;
     if (segment_count * kMinimumSegmentBytes > pull.fetched_bytes) fetcher_idle_time_ = 0s;
     pull.fetched_bytes = std::max(pull.fetched_bytes, segment_count * kMinimumSegmentBytes);
     if (state->payload_ranges.contains_range(payload)) {
-      tolerated_publication_time_ = std::max(
-          tolerated_publication_time_, *compute_transmission_time(content.size_bytes, kSlowestPublicationRate));
+      tolerated_publication_time_ =
+          std::max(tolerated_publication_time_,
+                   *compute_transmission_time(content.size_bytes, kSlowestPublicationRate));
     }
   }
 }
@@ -290,7 +292,8 @@ void NeighborCache::exclude_idle_fetchers(Duration elapsed_contact_time) {
   for (const auto& [id, pull] : pulls_) {
     if (pull.fetcher != kNoNode) fetchers.insert(pull.fetcher);
   }
-  if (std::exchange(neighbor_bytes_, context_.counters.neighbor_received_bytes) != neighbor_bytes_ || pulls_.empty())
+  if (std::exchange(neighbor_bytes_, context_.counters.neighbor_received_bytes) != neighbor_bytes_ ||
+      pulls_.empty())
     fetcher_idle_time_ = 0s;
   if (!fetchers.empty()) fetcher_idle_time_ += elapsed_contact_time;
   if (fetcher_idle_time_ <= timeout) return;
