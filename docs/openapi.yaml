@@ -506,7 +506,7 @@ paths:
         - &pass_node {name: node, in: query, schema: {type: string}, description: Only this orbital node's or station's passes.}
         - &pass_search {name: search, in: query, schema: {type: string}, description: The same for part of a name.}
       responses:
-        "200": {description: "`counts`, `deleted_count` (of the visible transfers), `is_token_restricted`, `problems`, `nodes` and `passes`", content: {application/json: {}}}
+        "200": {description: "`counts`, `deleted_count` (of the visible transfers), `is_token_restricted`, `problems`, `nodes`, `passes` and `warning` (null unless an archive node did not reply)", content: {application/json: {}}}
         default: *error
   /v1/passes:
     get:

@@ -2,6 +2,8 @@
 
 #include <malloc.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -9,6 +11,7 @@ namespace obt {
 namespace {
 
 constexpr Duration kIdleCheckInterval = 5s;
+const auto kHeapStart = reinterpret_cast<std::uintptr_t>(sbrk(0));
 constexpr std::uint64_t kMaximumIdleJobCount = 10;  // In one interval.
 
 }  // namespace
@@ -113,10 +116,17 @@ void SystemEventLoop::release_memory_if_idle() {
   if (heap_trimming_ == HeapTrimming::kNever) return;
   if (std::exchange(recent_job_count_, 0) > kMaximumIdleJobCount)
     return idle_timer_.arm_after(kIdleCheckInterval);
-  release_freed_memory();
+  malloc_trim(0);
 }
 
-void SystemEventLoop::release_freed_memory() { malloc_trim(0); }
+// khugepaged would otherwise fill the released ranges again. Each later bulk buffer renews its advice.
+void SystemEventLoop::release_freed_memory() {
+  auto* const end = static_cast<std::uint8_t*>(sbrk(0));
+  const auto end_address = reinterpret_cast<std::uintptr_t>(end);
+  const std::size_t size_bytes = end_address - kHeapStart + kHeapStart % getpagesize();
+  madvise(end - size_bytes, size_bytes, MADV_NOHUGEPAGE);
+  malloc_trim(0);
+}
 
 void SystemEventLoop::discard_pending_work() {
   for (WorkerPool& pool : pools_) pool.stop_workers();

@@ -16,11 +16,22 @@ std::uint64_t find_end_index(const RecordLog& log, std::uint64_t index) {
   return index;
 }
 
+NodeId find_record_node(const std::string& log_key, ByteView bytes) {
+  const auto record = decode_record<PullRecord>(log_key, bytes);
+  return !record.tickets.empty()     ? record.tickets.back().request.orbital_node
+         : !record.outcomes.empty()  ? record.outcomes.back().request.orbital_node
+         : !record.data_sets.empty() ? record.data_sets.back().request.orbital_node
+         : !record.refusals.empty()  ? record.refusals.back().orbital_node
+                                     : kNoNode;
+}
+
 }  // namespace
 
 PullLogLocator::PullLogLocator(ObjectStore& store, const ClusterConfig& cluster) : store_(store) {
   for (const NodeConfig& node : cluster.nodes) {
-    if (!is_removed_node(node)) configured_ids_.insert(node.id);
+    if (is_removed_node(node)) continue;
+    configured_ids_.insert(node.id);
+    named_nodes_.emplace(format_log_key(Direction::kPull, node.name), node.id);
   }
 }
 
@@ -53,16 +64,21 @@ NodeId PullLogLocator::find_node(const std::string& key, std::uint64_t known_cou
     return cached_nodes_.at(cache_key);
   const RecordLog log(store_, key);
   const AcceptedLog accepted = epoch->logs.contains(key) ? epoch->logs.at(key) : AcceptedLog();
+  // No other node continues the log while its first node is configured. This saves the search for its end.
+  const auto named = named_nodes_.find(key);
+  if (named != named_nodes_.end() && !accepted.lost_indices.contains_range({0, 1})) {
+    const std::optional<Bytes> bytes = log.read_record(0);
+    if (!bytes && known_count == 0 && accepted.end_index == 0) return kNoNode;
+    if (bytes && find_record_node(key, *bytes) == named->second) {
+      const std::scoped_lock lock(mutex_);
+      return cached_nodes_[cache_key] = named->second;
+    }
+  }
   for (std::uint64_t index = find_end_index(log, std::max(known_count, accepted.end_index)); index-- > 0;) {
     if (accepted.lost_indices.contains_range({index, index + 1})) continue;
     const std::optional<Bytes> bytes = log.read_record(index);
     if (!bytes) break;
-    const auto record = decode_record<PullRecord>(key, *bytes);
-    const NodeId node = !record.tickets.empty()     ? record.tickets.back().request.orbital_node
-                        : !record.outcomes.empty()  ? record.outcomes.back().request.orbital_node
-                        : !record.data_sets.empty() ? record.data_sets.back().request.orbital_node
-                        : !record.refusals.empty()  ? record.refusals.back().orbital_node
-                                                    : kNoNode;
+    const NodeId node = find_record_node(key, *bytes);
     if (node == kNoNode) continue;
     const std::scoped_lock lock(mutex_);
     return cached_nodes_[cache_key] = node;

@@ -24,7 +24,8 @@ class PullLogLocator {
   NodeId find_node(const std::string& key, std::uint64_t known_count = 0);
 
   ObjectStore& store_;
-  std::set<NodeId> configured_ids_;  // Without removed nodes.
+  std::set<NodeId> configured_ids_;            // Without removed nodes.
+  std::map<std::string, NodeId> named_nodes_;  // The same, by the log key of their names.
   std::mutex mutex_;
   std::map<std::pair<std::uint64_t, std::string>, NodeId> cached_nodes_;  // By epoch and key.
 };
