@@ -1,23 +1,61 @@
 # How far the gateways are partitioned
 
 The goal is that a gateway's cost follows its own satellites. [Log notices](log-notices.md), [data set records](data-set-records.md) and
-[packs](catalog-rebuild.md) made store requests independent of the number of gateways, and memory independent of the length of queues. State is only
-partly partitioned, and the gateway has more code than before, not less.
+[packs](catalog-rebuild.md) made store requests independent of the number of gateways, and memory independent of the length of queues.
 
 | State | Who has it |
 |---|---|
 | Publisher: cursors, chains, staging | The owner, and a gateway that has had the node's data |
 | Outcomes of pushes | Every gateway, from notices. That is intended: 4,096 satellites publish 0.4 checkpoints a second, and any gateway must list them. |
-| Pull logs, tickets, outcomes of pulls | **Every gateway**, from notices. At 25 million pulls a day that is 290 a second, and 12 GB of catalog a day, on each. |
-| Pending statuses, summaries of satellites, receipts | **Every gateway**, by broadcast; receipts also every station |
+| Pull logs, tickets, outcomes of pulls, summaries of satellites | The owner and the standby. Another gateway loads a log when the node's requests reach it, and unloads it 15 s later. |
+| Pending statuses of pushes | The gateways that hold their data |
+| The plan | Every gateway, at 64 bytes a row |
+
+## Decisions
+
+- **A standby, not only the owner.** The next gateway of the ranking gets each record as a notice, so a takeover reads nothing. It also gets the requests that have no ticket
+  yet, because a ground request must not overtake a pull that a user has seen.
+- **Queries, not a mirror.** `FleetReader` sends each gateway its share of the nodes, and merges the replies. It repeats the query if a contact closes meanwhile.
+  That removed a broadcast, but the queries are more code than the mirror was: the gateway grew by about 2,000 lines.
+- **Forwarded ground requests.** The gateway that takes the request chooses its id, and repeats it with that id at the next owner. Only that gateway may refuse it,
+  because only it knows whether an earlier owner may have logged it.
+- **Deletions ask the ledgers.** `PullUsageSurvey` collects what each gateway's pulls need, with its log positions, and then reads the records behind those.
+  Only the choice of likely delta bases still reads the catalog.
+- **A snapshot is a cache.** It is the log folded to its pending tickets, and counts only if the log matches its position, checksum and epoch. Records never expire, because
+  idempotency keys have no limit. So the new owner serves at once, but still reads the history behind it; keyed requests, refusals of lost requests and the search for
+  lost pulls wait for that.
+- **One listener instead of observers.** `CustodyListener` has a method for each event of the custody layer. The gateway's registrations fell from 26 to 3. Stations and orbital nodes do not use it yet.
+
+## Memory
+
+With 4,096 satellites, 4 gateways and a plan of 725,000 rows, a gateway took 224 MiB, of which the plan needs 44. Indexes of the exact size and a `malloc_trim()` after the load
+gave 167 MiB. The rest looked like a second copy of the rows, but was `khugepaged`: it filled the trimmed ranges that earlier bulk buffers had advised. The trim now withdraws that advice.
+The gateway that parses the plan still peaks at 270 to 330 MiB for a few seconds, and the others at 170.
 
 ## The largest simulation
 
-`simulated_4096` of `benchmarks/generate_scale_scenarios.py` is 4,096 x 256 x 32 with uneven traffic and six faults. It starts and advances, but no run has been completed.
+`simulated_4096` of `benchmarks/generate_scale_scenarios.py` is 4,096 x 256 x 32 with uneven traffic and six faults. It runs to its end without a violation, in 8.5 GB.
+It first needed 41 GB, nearly all of it the simulator's own: filler pages for each disk's reserve, and two copies of the configuration for each node.
 
-It first needed 41 GB, nearly all of it the simulator's own: 4 MiB of equal filler pages for each disk's reserve (18 GB), and two copies of the cluster's
-configuration for each node (18 GB). Without them it takes 5 to 6 GB. A fifth of its time then went to `GroundSurvey`, because the first contact of each satellite
-queries all 287 other ground nodes, and each reply evaluates every open survey.
+| For each GB delivered | 48 x 12 x 3 | 4,096 x 256 x 32 | Ratio | Ratio before the partition |
+|---|---|---|---|---|
+| CPU seconds, with the simulator's | 440 | 1,400 | 3.1 | 3.7 |
+| Control MB of orbital nodes | 1,167 | 795 | 0.7 | 0.7 |
+| Control MB of stations | 635 | 474 | 0.7 | 0.8 |
+| Control MB of gateways | 50 | 157 | 3.1 | 7.8 |
+| Store operations, in millions | 0.75 | 3.0 | 4.0 | |
+
+The target is 1.2. A run has 16 s and 120 kB for each satellite, so these are mostly costs of start-up and of idle contacts, not of bytes. The two runs came before the change to
+`PullLogLocator` below. The CPU times are from a busy machine, and a temporary counter in `GuardedStore` gave the store operations.
+
+What still grows with the fleet:
+
+| Cost | Cause | Remedy |
+|---|---|---|
+| 68 MB of reports | Each station reports to every gateway. | Report to two gateways, and query them. |
+| 21 MB of log notices | Each push's record goes to every gateway. | Intended; see above. |
+| 12 MB of surveys, and 7% of the CPU time | A satellite's first contact queries all ground nodes. | Query only the stations that may hold its data. |
+| A fifth of the store operations at 1,024 x 64 x 8 | A gateway with an empty pull log identifies every other log, to find a rename. That now takes one read for each log instead of a search for its end. | Markers like `log_nodes/` |
 
 ## Ownership by traffic
 
@@ -29,10 +67,8 @@ keep relaying a moved satellite's reports to the former owner, which issues no t
 
 | Files | Work |
 |---|---|
-| `roles/gateway/pull/pull_source.*`, `ticket_issuer.*`, `log_monitor.*` | Load a node's pull log only on its owner and one standby, and forward ground requests to the owner. Pull logs need snapshots first, or a new owner reads a year of them. |
-| `roles/gateway/pull/pull_log_locator.*` | Each empty log lists `pulls/` at start-up. Markers like `log_nodes/` would replace that. |
-| `archive/status/fleet_mirror.*`, `source_tracker.cpp`, `api/status_handlers.cpp`, `api/overview.cpp` | Ask the owners for pages and counts when a user asks, and delete the mirror. `events` then follows the owners' feeds while it has a consumer. The same request answers a new gateway's `ls` of the whole fleet. |
-| `roles/gateway/pull/shard_collector.*` | It reads every pull from its own ledger and catalog. Owners must report their usage with their log positions. It and `find_unticketed_pull()` are the deletion and the ordering that still read the catalog. |
+| `roles/gateway/pull/pull_history_reader.*` | It starts at index 0 after each load and restart. Keys and outcomes in packs would bound that. |
+| `archive/files/restore_claims.*` | A gateway that does not follow a pull log lists it to collect a claim. |
 | `archive/files/file_deletion.cpp` | Packs for the log of deletions. |
 | `custody/messaging/gateway_assignment.*`, `roles/common/command_log.*` | Measured weights, as a logged command that gateways pass to stations. |
-| `roles/gateway/push/ground_survey.*` | Query only the stations that may hold the satellite's data. |
+| `format/plan/plan_delta.cpp`, `plan_encoding.cpp` | Each step of a load copies all rows. |
