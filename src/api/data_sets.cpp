@@ -103,7 +103,6 @@ HttpResponse pull_data_set(const ApiCall& call) {
   validate_stream_name(request.submission.stream);
   if (call.node.get_self().role == Role::kOrbital) return pull_prefix_in_orbit(call, request.submission);
   std::vector<NodeId> nodes = parse_destinations(call);
-  require_prefetch_support(call, request.submission, nodes);
   ObjectStore& store = *call.node.get_archive().get_object_store();
   const std::vector<ShardEntry> shards = list_shards(store, prefix);
   if (shards.empty()) throw Error(ErrorCode::kNotFound, "the archive has no shard below {}", prefix);

@@ -95,24 +95,8 @@ std::optional<Sha256Digest> find_shard_digest(const ApiCall& call, const std::st
 
 }  // namespace
 
-void require_prefetch_support(const ApiCall& call, const Submission& submission,
-                              std::span<const NodeId> destinations) {
-  if (submission.prefetch_bytes == 0 || call.node.get_self().role != Role::kArchive) return;
-  const auto overview = run_fleet_query<FleetOverview>(call, [](Engine& engine, const auto& callback) {
-    engine.get_fleet_reader().collect_overview(callback);
-  });
-  for (const NodeSummary& summary : overview.summaries) {
-    if (summary.payload_version == 0 && std::ranges::count(destinations, summary.node) > 0) {
-      throw Error(ErrorCode::kInvalidArgument,
-                  "node {} runs obt {}, which ignores prefetch: upgrade it first",
-                  call.get_name_lookup()(summary.node), summary.version);
-    }
-  }
-}
-
 void prepare_pull(const ApiCall& call, Submission& submission, NodeId destination) {
   validate_object_name(submission.name);
-  require_prefetch_support(call, submission, {&destination, 1});
   const bool is_gateway = call.node.get_self().role == Role::kArchive;
   const std::optional<TransferStatus> pull = find_repeated_pull(call, submission, destination);
   if (pull) check_same_submission(*pull, Direction::kPull, submission);

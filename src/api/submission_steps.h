@@ -24,8 +24,4 @@ void check_pull_reply(const TransferStatus& status, const Submission& submission
 // Throws kStorageExhausted if the records of these pulls would take the reserve of an orbital node's journal.
 void require_record_space(const ApiCall& call, std::size_t pull_count);
 
-// Throws if a destination has reported a release that ignores submission.prefetch_bytes.
-void require_prefetch_support(const ApiCall& call, const Submission& submission,
-                              std::span<const NodeId> destinations);
-
 }  // namespace obt

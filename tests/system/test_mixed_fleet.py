@@ -216,3 +216,9 @@ def test_priority_applies_after_an_unnoticed_loss_of_the_command_log(cluster):
     cluster.start_nodes("archive-1", "gs-01")
     wait_until(lambda: cluster.get_status(pull).get("priority") == 3)
     set_priority(cluster, pull, "archive-1", 4)
+
+
+@pytest.mark.parametrize("cluster", ["archive-1"], indirect=True)
+def test_prefetch_is_refused_for_a_satellite_that_would_ignore_it(cluster):
+    arguments = ("pull", "shard", "--stream", "s", "--to", "sat-01", "--prefetch", "1GB")
+    assert "ignores prefetch" in cluster.run_command("archive-1", *arguments, expected_status=1).stderr

@@ -106,6 +106,11 @@ void PullSource::submit_ground_request(GroundRequest request) {
     throw Error(ErrorCode::kUnavailable, "{} has reached its limit of {} pending transfers",
                 context_.get_name(context_.self), kMaximumEntryCount);
   }
+  const NodeSummary* summary = sources_.find_summary(request.manifest.orbital_node);
+  if (request.manifest.prefetch_bytes > 0 && summary != nullptr && summary->payload_version == 0) {
+    throw Error(ErrorCode::kInvalidArgument, "node {} runs obt {}, which ignores prefetch: upgrade it first",
+                context_.get_name(summary->node), summary->version);
+  }
   request.manifest.signer =
       context_.self;  // It travels only in the log and in offers, so it needs no signature.
   if (request.data_set) request.data_set->data_set.request = request.manifest;
