@@ -143,6 +143,7 @@ def main() -> None:
     parser.add_argument("--data-directory", type=Path, default=REPOSITORY / "build", help="selects the disk")
     arguments = parser.parse_args()
     warnings.simplefilter("ignore")
+    torch.set_num_threads(1)  # Its idle threads would spin on the nodes' cores.
     size_bytes = arguments.megabytes << 20
     for tensor_count, tensor_bytes in ((16, 4096), (8, size_bytes // 8), (2000, size_bytes // 2000)):
         with (

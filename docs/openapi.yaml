@@ -127,7 +127,7 @@ paths:
       summary: The shards in the order of their names. An orbital node asks the archive, and omits `payload_bytes` and `put_time`.
       parameters:
         - {name: prefix, in: query, schema: {type: string}}
-        - {name: wait, in: query, schema: {type: string, example: 1h}, description: "On an orbital node, which takes only this and `prefix`: how long to wait for a contact before 503."}
+        - {name: wait, in: query, schema: {type: string, default: 3s}, description: "On an orbital node, which takes only this and `prefix`: how long to wait for a contact before 503."}
         - {name: name, in: query, schema: {type: string}, description: Only this shard. 404 if it does not exist.}
         - {name: deleted, in: query, schema: {type: boolean}, description: "List the deletions instead, oldest first, with `deletion_time`."}
         - {name: verify, in: query, schema: {type: boolean}, description: "With `name`: read all of the shard's stored data. 404 if that is lost or damaged."}

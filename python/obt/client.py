@@ -38,6 +38,7 @@ class Transfer(TypedDict):
     sequence: NotRequired[int]
     path: NotRequired[str]
     is_deleted: NotRequired[bool]
+    blocked_by: NotRequired[str | None]
     prefetch_bytes: NotRequired[int]
     group: NotRequired[dict[str, Any]]
     neighbor_bytes: NotRequired[dict[str, int]]

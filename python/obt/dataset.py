@@ -19,7 +19,7 @@ from .client import Client, ObtError
 from .connection import Connection, load_endpoint
 from .ranks import get_global_rank, get_world_size
 from .settings import SETTINGS_VARIABLE, get_settings
-from .shard_stream import ReadingPlan, Shard, ShardStream, list_shards
+from .shard_stream import ReadingPlan, Shard, ShardStream, list_shards, remove_unused_streams
 
 _SIZE_PATTERN = re.compile(r"([0-9.]+(?:e[0-9]+)?) *(?:([kmgt])(i?))?b?")
 
@@ -82,16 +82,15 @@ class ShardDataset(torch.utils.data.IterableDataset):  # type: ignore[misc]
         settings = get_settings() if SETTINGS_VARIABLE in os.environ else None
         self._client = client or (settings.create_client() if settings else Client())
         default_stream = (f"{settings.stream}-" if settings else "") + self._prefix[:-1].replace("/", "-")
-        # Processes that read the same shards, as under tensor parallelism, need streams of their own.
-        process_name = str(self._rank) if rank is None else f"{rank}.{get_global_rank()}"
-        self._stream = f"{stream or default_stream}-{process_name}"
+        self._stream_prefix = stream or default_stream
+        self._process_rank = get_global_rank()  # Under tensor parallelism, several processes have one `rank`.
 
         self._shards: list[Shard] | None = None  # Of this rank.
         self._positions = [Position(0)]  # By reader.
         self._next_reader_index = 0  # Its batch is the loader's next.
         self._has_loader = False  # This is the copy that create_loader() gives to its workers.
-        # The worker count of a loader that does not report the workers' positions to this process, or 0.
-        self._untracked_worker_count = torch.zeros(1, dtype=torch.int64).share_memory_()
+        # The workers of a plain DataLoader set it. They do not report their positions to this process.
+        self._has_untracked_workers = torch.zeros(1, dtype=torch.bool).share_memory_()
         self._iteration: weakref.ref[Generator[Any, None, None]] | None = None
 
     @property
@@ -108,7 +107,7 @@ class ShardDataset(torch.utils.data.IterableDataset):  # type: ignore[misc]
 
     def state_dict(self) -> dict[str, str]:
         """DCP stores one value for each key, so the key names the rank."""
-        if self._untracked_worker_count.item() and torch.utils.data.get_worker_info() is None:
+        if self._has_untracked_workers.item() and torch.utils.data.get_worker_info() is None:
             raise ObtError("only the workers of this DataLoader know their positions: use create_loader()")
         state = {
             "prefix": self._prefix,
@@ -144,15 +143,13 @@ class ShardDataset(torch.utils.data.IterableDataset):  # type: ignore[misc]
     def close(self) -> None:
         """Deletes this rank's shards from the inbox, and abandons its pulls."""
         self._end_iteration()
-        for reader_index in range(max(len(self._positions), self._untracked_worker_count.item())):
-            with self._open_stream(reader_index) as stream:
-                stream.remove_shards()
+        self._remove_unused_streams(reader_count=0)
 
     def __iter__(self) -> Generator[Any, None, None]:
         worker = torch.utils.data.get_worker_info()
         reader_count = worker.num_workers if worker else 1
         if worker and not self._has_loader:
-            self._untracked_worker_count.fill_(reader_count)
+            self._has_untracked_workers.fill_(True)
         self._set_reader_count(reader_count)
         self._reader_index = (self._next_reader_index + (worker.id if worker else 0)) % reader_count
         return self._begin_iteration(self._generate_samples(self._reader_index, self.epoch))
@@ -188,9 +185,26 @@ class ShardDataset(torch.utils.data.IterableDataset):  # type: ignore[misc]
     def _open_stream(self, reader_index: int) -> Generator[ShardStream, None, None]:
         with (
             contextlib.closing(Connection(load_endpoint(self._client))) as connection,
-            contextlib.closing(ShardStream(connection, f"{self._stream}-{reader_index}")) as stream,
+            contextlib.closing(
+                ShardStream(connection, f"{self._stream_prefix}.rank-{self._process_rank}.{reader_index}")
+            ) as stream,
         ):
             yield stream
+
+    def _remove_unused_streams(self, reader_count: int) -> None:
+        """An earlier launch may have had more workers, or other ranks on this node."""
+
+        def is_unused(stream: str) -> bool:
+            match = re.fullmatch(rf"{re.escape(self._stream_prefix)}\.rank-([0-9]+)\.([0-9]+)", stream)
+            if not match or int(match[1]) == self._process_rank:
+                return bool(match and int(match[2]) >= reader_count)
+            if not {"LOCAL_RANK", "LOCAL_WORLD_SIZE"} <= os.environ.keys():
+                return False
+            local_rank = int(match[1]) - self._process_rank + int(os.environ["LOCAL_RANK"])
+            return not 0 <= local_rank < int(os.environ["LOCAL_WORLD_SIZE"])
+
+        with contextlib.closing(Connection(load_endpoint(self._client))) as connection:
+            remove_unused_streams(connection, is_unused)
 
     def _query_node(self) -> tuple[list[Shard], int]:
         """Returns the rank's shards and prefetch_bytes, and asks the node for those that are not known."""
@@ -239,6 +253,8 @@ class ShardDataset(torch.utils.data.IterableDataset):  # type: ignore[misc]
     def _generate_samples(self, reader_index: int, first_epoch: int) -> Generator[Any, None, None]:
         plan = self._create_plan(reader_index)
         epoch, shard_index, sample_index = self._positions[reader_index]
+        if reader_index == 0:
+            self._remove_unused_streams(len(self._positions))
         if not plan.shards:
             return
         with self._open_stream(reader_index) as stream:

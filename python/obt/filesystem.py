@@ -1,9 +1,11 @@
 """The read-only fsspec file system obt://. docs/data-sets.md describes its paths."""
 
 import errno
+import functools
 import http
 import os
-from dataclasses import dataclass
+import sys
+from dataclasses import dataclass, replace
 from typing import Any
 
 import fsspec  # type: ignore[import]
@@ -11,6 +13,8 @@ import fsspec  # type: ignore[import]
 from .client import Client, ObtError, StrPath, Transfer
 from .connection import ApiError, load_endpoint
 from .remote_file import ConnectionPool, Location, RemoteFile
+
+_DCP_MODULE = "torch.distributed.checkpoint._fsspec_filesystem"
 
 
 @dataclass
@@ -85,6 +89,8 @@ class ObtFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         entry = self._get_entry(self._split_path(path), is_listed=False)
         if isinstance(entry, Directory):
             raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
+        if path.endswith(".metadata") and (module := sys.modules.get(_DCP_MODULE)):
+            _add_rank_comparison(module.FsspecReader)
         return RemoteFile(self._pool, entry, path)
 
     def _refuse_change(self, path: str, *arguments: Any, **options: Any) -> None:
@@ -211,6 +217,32 @@ class ObtFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
                 Location("/v1/shards/content", shard["sha256"], 0, shard["size_bytes"], query),
             )
         return root.find_entry(names)
+
+
+@functools.cache
+def _add_rank_comparison(reader_class: Any) -> None:
+    """Makes dcp.load fail if `latest` has moved between its ranks' lookups. They would mix two checkpoints."""
+    prepare_local_plan, prepare_global_plan = (
+        reader_class.prepare_local_plan,
+        reader_class.prepare_global_plan,
+    )
+
+    def add_url(reader: Any, plan: Any) -> Any:
+        plan = prepare_local_plan(reader, plan)
+        files = reader.fs.fs
+        if not isinstance(files, ObtFileSystem):
+            return plan
+        return replace(plan, storage_data={"obt": (reader.path, files.resolve_url(reader.path))})
+
+    def compare_urls(reader: Any, plans: list[Any]) -> Any:
+        urls: dict[str, str] = {}
+        for plan in plans if isinstance(reader.fs.fs, ObtFileSystem) else []:
+            path, url = (plan.storage_data or {}).get("obt", (None, None))
+            if urls.setdefault(path, url) != url:
+                raise ObtError(f"{path} was {urls[path]} for one rank and {url} for another: load it again")
+        return prepare_global_plan(reader, plans)
+
+    reader_class.prepare_local_plan, reader_class.prepare_global_plan = add_url, compare_urls
 
 
 def _describe_entry(names: list[str], entry: Directory | Location) -> dict[str, Any]:

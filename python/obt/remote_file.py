@@ -15,11 +15,12 @@ from .client import ObtError
 from .connection import ApiError, Connection, Endpoint
 
 _MINIMUM_EXTENT_BYTES = 128 * 1024
-_MAXIMUM_EXTENT_BYTES = 8 * 1024 * 1024
-_CACHED_EXTENT_COUNT = 4
+_MAXIMUM_EXTENT_BYTES = 4 * 1024 * 1024
+_CACHED_EXTENT_COUNT = 24
+_READ_AHEAD_EXTENT_COUNT = 4
 # A larger read goes straight into the caller's buffer, and a longer seek ends a sequential scan.
 _SMALL_READ_BYTES = 1024 * 1024
-_MINIMUM_PART_BYTES = 8 * 1024 * 1024
+_MINIMUM_PART_BYTES = 4 * 1024 * 1024
 _MAXIMUM_PART_COUNT = 8
 _MAXIMUM_FAILURE_COUNT = 3  # In a row, without any byte.
 
@@ -63,23 +64,43 @@ class Location:
     query: dict[str, object] = field(default_factory=dict)
 
 
+@dataclass(eq=False)
+class _Extent:
+    offset: int
+    end: int
+    content: concurrent.futures.Future[memoryview]
+    is_sequential: bool  # Its first use starts the reading of its successors.
+
+
 class RangeReader(io.RawIOBase):
-    """Small reads come from a few cached extents, which grow during a sequential scan."""
+    """Small reads come from cached extents. Those of a sequential scan grow, and are then read ahead.
+
+    DCP scans several regions at once, because it stores tensors by size and loads them by name.
+    """
 
     def __init__(self, pool: ConnectionPool, location: Location, name: str) -> None:
         self.name = name
         self._pool = pool
         self._location = location
         self._position = 0
-        self._extents: collections.deque[tuple[int, memoryview]] = collections.deque(
-            maxlen=_CACHED_EXTENT_COUNT
-        )
+        self._scan_offset = self._scan_end = 0  # The range of the reads since the last seek.
+        self._extents: collections.deque[_Extent] = collections.deque(maxlen=_CACHED_EXTENT_COUNT)  # By use.
+        self._executor = concurrent.futures.ThreadPoolExecutor(_MAXIMUM_PART_COUNT)
+        self._process_id = os.getpid()
+
+    def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+        self._extents.clear()
+        super().close()
 
     def readable(self) -> bool:
         return True
 
     def seekable(self) -> bool:
         return True
+
+    def tell(self) -> int:
+        return self._position
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         position = offset + (0, self._position, self._location.size_bytes)[whence]
@@ -92,48 +113,85 @@ class RangeReader(io.RawIOBase):
         view = memoryview(buffer).cast("B")[: max(self._location.size_bytes - self._position, 0)]
         if not view:
             return 0
-        cached = self._find_cached_bytes()
-        if not cached and len(view) < _SMALL_READ_BYTES:
-            self._fetch_extent(len(view))
-            cached = self._find_cached_bytes()
-        if cached:
+        if self._process_id != os.getpid():  # A fork has copied the futures, but not their threads.
+            self._extents.clear()
+            self._executor = concurrent.futures.ThreadPoolExecutor(_MAXIMUM_PART_COUNT)
+            self._process_id = os.getpid()
+        if self._position != self._scan_end:
+            self._scan_offset = self._position
+        extent = self._find_extent(self._position)
+        is_scanning = self._position - self._scan_offset >= _MAXIMUM_EXTENT_BYTES
+        if extent is None and is_scanning and len(view) <= _READ_AHEAD_EXTENT_COUNT * _MAXIMUM_EXTENT_BYTES:
+            self._read_ahead(self._position)
+            extent = self._find_extent(self._position)
+        if extent is None and len(view) >= _SMALL_READ_BYTES:
+            self._read_parts(self._position, view)
+        else:
+            cached = self._use_extent(extent or self._fetch_extent(len(view)))
             view = view[: len(cached)]
             view[:] = cached[: len(view)]
-        else:
-            self.read_range(self._position, view)
-        self._position += len(view)
+        self._scan_end = self._position = self._position + len(view)
         return len(view)
 
-    def read_range(self, offset: int, view: memoryview) -> None:
-        part_count = min(len(view) // _MINIMUM_PART_BYTES, _MAXIMUM_PART_COUNT, len(os.sched_getaffinity(0)))
+    def _find_extent(self, offset: int) -> _Extent | None:
+        for extent in reversed(self._extents):
+            if extent.offset <= offset < extent.end:
+                return extent
+        return None
+
+    def _use_extent(self, extent: _Extent) -> memoryview:
+        """Returns its bytes from the position."""
+        self._extents.remove(extent)  # If its read has failed, the next call repeats it.
+        if extent.is_sequential:
+            extent.is_sequential = False
+            self._read_ahead(extent.end)
+        content = extent.content.result()
+        self._extents.append(extent)
+        return content[self._position - extent.offset :]
+
+    def _read_ahead(self, offset: int) -> None:
+        for _ in range(_READ_AHEAD_EXTENT_COUNT):
+            if offset == self._location.size_bytes:
+                return
+            if (extent := self._find_extent(offset)) is None:
+                end = min(offset + _MAXIMUM_EXTENT_BYTES, self._location.size_bytes)
+                extent = _Extent(offset, end, self._executor.submit(self._read_bytes, offset, end), True)
+                self._extents.append(extent)
+            offset = extent.end
+
+    def _fetch_extent(self, size_bytes: int) -> _Extent:
+        # torch.load reads the end of a zip archive backwards.
+        offset = self._position - self._position % (_MINIMUM_EXTENT_BYTES // 4)
+        extent_bytes = _MINIMUM_EXTENT_BYTES
+        predecessors = [
+            extent for extent in self._extents if 0 <= self._position - extent.end < _SMALL_READ_BYTES
+        ]
+        if predecessors:
+            predecessor = max(predecessors, key=lambda extent: extent.end)
+            offset = predecessor.end
+            extent_bytes = min(2 * (predecessor.end - predecessor.offset), _MAXIMUM_EXTENT_BYTES)
+        end = min(max(offset + extent_bytes, self._position + size_bytes), self._location.size_bytes)
+        extent = _Extent(offset, end, concurrent.futures.Future(), extent_bytes == _MAXIMUM_EXTENT_BYTES)
+        extent.content.set_result(self._read_bytes(offset, end))
+        self._extents.append(extent)
+        return extent
+
+    def _read_bytes(self, offset: int, end: int) -> memoryview:
+        view = memoryview(bytearray(end - offset))
+        self._read_part(offset, view)
+        return view
+
+    def _read_parts(self, offset: int, view: memoryview) -> None:
+        part_count = min(len(view) // _MINIMUM_PART_BYTES, _MAXIMUM_PART_COUNT)
         if part_count < 2:
             return self._read_part(offset, view)
         part_bytes = -(-len(view) // part_count)
+        # Leaving the block waits for every part, also after an error: they write to the caller's buffer.
         with concurrent.futures.ThreadPoolExecutor(part_count) as executor:
             starts = range(0, len(view), part_bytes)
             list(
                 executor.map(lambda start: self._read_part(offset + start, view[start:][:part_bytes]), starts)
             )
-
-    def _find_cached_bytes(self) -> memoryview | None:
-        for offset, extent in self._extents:
-            if offset <= self._position < offset + len(extent):
-                return extent[self._position - offset :]
-        return None
-
-    def _fetch_extent(self, size_bytes: int) -> None:
-        # torch.load reads the end of a zip archive backwards.
-        offset = self._position - self._position % (_MINIMUM_EXTENT_BYTES // 4)
-        extent_bytes = _MINIMUM_EXTENT_BYTES
-        if self._extents:
-            last_offset, last_extent = self._extents[-1]
-            if 0 <= self._position - (last_offset + len(last_extent)) < _SMALL_READ_BYTES:
-                offset = last_offset + len(last_extent)
-                extent_bytes = min(2 * len(last_extent), _MAXIMUM_EXTENT_BYTES)
-        end = min(max(offset + extent_bytes, self._position + size_bytes), self._location.size_bytes)
-        extent = memoryview(bytearray(end - offset))
-        self.read_range(offset, extent)
-        self._extents.append((offset, extent))
 
     def _read_part(self, offset: int, view: memoryview) -> None:
         """Continues at the same offset when the connection breaks."""
@@ -166,5 +224,6 @@ class RemoteFile(io.BufferedReader):
 
     def read(self, size: int | None = -1) -> bytes:
         """With a size, the base class reads straight into its result."""
-        remaining_bytes = max(self.size - self.tell(), 0)
-        return super().read(remaining_bytes if size is None or size < 0 else min(size, remaining_bytes))
+        if size is None or not 0 <= size <= self.size:
+            size = max(self.size - self.tell(), 0)
+        return super().read(size)

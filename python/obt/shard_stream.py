@@ -11,7 +11,7 @@ import os
 import tempfile
 import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -21,11 +21,16 @@ from .connection import ApiError, Connection
 
 _POLL_TIMEOUT_S = 2
 _NOTICE_DELAY_S = 30
-_LOCK_TIMEOUT_S = 15
+_LOCK_TIMEOUT_S = 15  # The workers of an earlier iteration may still be exiting.
+_OPEN_STATES = "queued,active,failed"
 _MAXIMUM_REQUESTED_SHARD_COUNT = 1024
-_MAXIMUM_ATTEMPT_COUNT = 4
+_MAXIMUM_LOSS_COUNT = 4
 # A pull that ends for one of these reasons can be repeated.
 _REPEATABLE_REASON_CODES = ("out_of_order", "lost_with_disk")
+
+
+class StreamInUseError(ObtError):
+    """Another reader has the stream's lock."""
 
 
 class Shard(NamedTuple):
@@ -98,10 +103,10 @@ class ReadingPlan:
 class ShardStream:
     """Owns the stream `name` while it is open. The node enforces prefetch_bytes."""
 
-    def __init__(self, connection: Connection, name: str) -> None:
+    def __init__(self, connection: Connection, name: str, lock_timeout_s: float = _LOCK_TIMEOUT_S) -> None:
         self._connection = connection
         self._name = name
-        self._lock = _lock_stream(connection.endpoint.url, name)
+        self._lock = _lock_stream(connection.endpoint.url, name, lock_timeout_s)
 
     def close(self) -> None:
         """Leaves the files and the pulls for the next reader."""
@@ -221,7 +226,8 @@ class ShardStream:
             raise ObtError(f"the pull of {pull['name']} is {pull['state']}: {pull['reason']}")
 
     def _wait_for_next_shard(self, epoch: int, shard_index: int) -> Transfer:
-        for _ in range(_MAXIMUM_ATTEMPT_COUNT):
+        loss_count = 0
+        while loss_count < _MAXIMUM_LOSS_COUNT:
             self._request_shards()
             shard, pull_id = self._requests[0]
             pull = self._wait_for_outcome(pull_id or self._kept_ids[shard])
@@ -234,15 +240,18 @@ class ShardStream:
                 if not os.path.exists(pull["path"]):
                     raise ObtError(f"the node has pulled {pull['path']}, which this process cannot access")
                 return pull
-            if pull and pull["state"] != "visible" and pull["reason_code"] not in _REPEATABLE_REASON_CODES:
+            if (
+                pull
+                and pull["state"] in ("refused", "failed")
+                and pull["reason_code"] not in _REPEATABLE_REASON_CODES
+            ):
                 raise ObtError(f"pull {pull['id']} of {shard.name} is {pull['state']}: {pull['reason']}")
+            loss_count += not pull or pull["state"] not in ("queued", "active")
             self._adopt_stream(epoch, shard_index)
-        raise ObtError(
-            f"{shard.name} was lost from stream {self._name} {_MAXIMUM_ATTEMPT_COUNT} times in a row"
-        )
+        raise ObtError(f"{shard.name} was lost from stream {self._name} {_MAXIMUM_LOSS_COUNT} times in a row")
 
     def _wait_for_outcome(self, pull_id: str | None) -> Transfer | None:
-        """Returns None if the node has lost the pull with its disk."""
+        """Returns None if the node has lost the pull with its disk, and an open pull if it is obstructed."""
         notice_time: float | None = time.monotonic() + _NOTICE_DELAY_S
         while True:
             try:
@@ -256,7 +265,7 @@ class ShardStream:
                     raise
                 time.sleep(_POLL_TIMEOUT_S)
                 continue
-            if pull["state"] not in ("queued", "active"):
+            if pull["state"] not in ("queued", "active") or self._is_obstructed(pull):
                 return pull
             # The worker of a killed job would otherwise keep the stream's lock.
             if (parent := multiprocessing.parent_process()) and not parent.is_alive():
@@ -265,9 +274,16 @@ class ShardStream:
                 print_message(f"{pull['name']}: {pull['reason']}; `obt status {pull_id}` shows its progress")
                 notice_time = None
 
+    def _is_obstructed(self, pull: Transfer) -> bool:
+        """After a disk loss, the archive offers an earlier reader's pulls again, and they go first."""
+        if pull["reason_code"] != "waiting_for_node_storage":
+            return bool(pull.get("blocked_by"))
+        own_ids = {*self._kept_ids.values(), *(pull_id for _, pull_id in self._requests)}
+        return bool(pull.get("blocked_by")) or any(file["id"] not in own_ids for file in self._list_files())
+
     def _list_open_pulls(self) -> list[Transfer]:
         page = self._connection.request_json(
-            "GET", "/v1/status", stream=self._name, direction="pull", state="queued,active,failed", limit=0
+            "GET", "/v1/status", stream=self._name, direction="pull", state=_OPEN_STATES, limit=0
         )
         return sorted(page["transfers"], key=lambda pull: pull["id"])
 
@@ -290,16 +306,33 @@ class ShardStream:
                 raise
 
 
-def _lock_stream(node_url: str, stream: str) -> int:
+def remove_unused_streams(connection: Connection, is_unused: Callable[[str], bool]) -> None:
+    """Leaves those that a process of this user is reading."""
+    files = connection.request_json("GET", "/v1/files", limit=0)["files"]
+    pulls = connection.request_json("GET", "/v1/status", direction="pull", state=_OPEN_STATES, limit=0)[
+        "transfers"
+    ]
+    for name in filter(is_unused, {transfer["stream"] for transfer in files + pulls}):
+        with (
+            contextlib.suppress(StreamInUseError),
+            contextlib.closing(ShardStream(connection, name, lock_timeout_s=0)) as stream,
+        ):
+            stream.remove_shards()
+
+
+def _lock_stream(node_url: str, stream: str, timeout_s: float) -> int:
     """Two readers of one stream would delete each other's shards."""
     digest = hashlib.sha256(f"{node_url}/{stream}".encode()).hexdigest()[:32]
     path = Path(tempfile.gettempdir(), f"obt-{os.getuid()}-{digest}.lock")
     descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
-    end_time = time.monotonic() + _LOCK_TIMEOUT_S  # The workers of an earlier iteration may still be exiting.
-    while time.monotonic() < end_time:
+    end_time = time.monotonic() + timeout_s
+    while True:
         with contextlib.suppress(BlockingIOError):
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
             return descriptor
+        if time.monotonic() >= end_time:
+            os.close(descriptor)
+            raise StreamInUseError(
+                f"another reader uses stream {stream}: give each data set its own stream=NAME"
+            )
         time.sleep(0.05)
-    os.close(descriptor)
-    raise ObtError(f"another reader uses stream {stream}: give each data set its own stream=NAME")

@@ -109,7 +109,7 @@ HttpResponse list_shards_in_orbit(const ApiCall& call) {
   check_parameter_names(call.query, {"prefix", "wait"});
   const std::string prefix = get_parameter(call.query, "prefix");
   validate_object_name(prefix + '*');
-  Duration remaining = call.query.contains("wait") ? parse_parameter(call.query, "wait", parse_duration) : 0s;
+  Duration remaining = call.query.contains("wait") ? parse_parameter(call.query, "wait", parse_duration) : 3s;
   std::shared_ptr<const ShardListing> listing;
   for (Duration elapsed = 0s;;) {
     std::optional<Reason> wait_reason;

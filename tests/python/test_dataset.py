@@ -3,12 +3,13 @@
 import contextlib
 import json
 import random
+import shutil
 import textwrap
 
 import obt
 import pytest
 from job_support import FRAMEWORK_PYTHON, requires_frameworks
-from lab_support import OBT
+from lab_support import OBT, wait_until
 from obt.connection import Connection, load_endpoint
 from obt.shard_stream import ReadingPlan, Shard, ShardStream, list_shards, select_kept_shards
 
@@ -82,6 +83,38 @@ def test_stream_follows_any_position_within_its_limit(fleet, monkeypatch):
                     with stream.open_shard(*divmod(index, 12)) as path:
                         assert path.read_bytes() == (fleet.root / next(expected_shards).name).read_bytes()
                         assert count_inbox_bytes(fleet) <= prefetch_bytes
+
+
+def test_stream_continues_behind_the_pulls_of_a_lost_disk(fleet, monkeypatch):
+    put_corpus(fleet, 12)
+    monkeypatch.setenv("OBT_BINARY", str(OBT))
+    with contextlib.closing(
+        Connection(load_endpoint(obt.Client("sat-01", fleet.cluster_file)))
+    ) as connection:
+        plan = ReadingPlan(list_shards(connection, "corpus/"), None, None, 3 * SHARD_BYTES, 0)
+        with contextlib.closing(ShardStream(connection, "data")) as stream:
+            stream.begin_reading(plan, 0, 6)
+            with stream.open_shard(0, 6):
+                wait_until(lambda: len(fleet.run_json("archive-1", "status")["transfers"]) == 6)
+            fleet.kill_node("sat-01")
+            shutil.rmtree(fleet.directory / "data/sat-01")
+            with fleet.pause_node("gs-01"):
+                fleet.restart_node("sat-01")
+                stream.begin_reading(plan, 0, 0)
+            for index in range(12):
+                with stream.open_shard(0, index) as path:
+                    assert path.read_bytes() == (fleet.root / f"corpus/shard-{index}").read_bytes()
+
+
+@requires_frameworks
+def test_launch_removes_the_shards_of_a_rank_that_has_left_the_node(fleet):
+    put_corpus(fleet, 12)
+    for rank in range(2):
+        variables = {"RANK": rank, "WORLD_SIZE": 2, "LOCAL_RANK": 0, "LOCAL_WORLD_SIZE": 1}
+        start_reader(fleet, "next(iter(create_dataset()))", **variables).wait()
+        assert {file["stream"] for file in fleet.run_json("sat-01", "ls")["files"]} == {
+            f"corpus.rank-{rank}.0"
+        }
 
 
 @requires_frameworks

@@ -3,6 +3,7 @@
 import textwrap
 
 from job_support import FRAMEWORK_PYTHON, requires_frameworks
+from lab_support import find_free_port
 
 pytestmark = requires_frameworks
 
@@ -111,3 +112,31 @@ def test_frameworks_load_a_push_and_a_step_in_place(fleet):
         assert_raises(obt.ObtError, files.open, "groups/job/latest/state")
     """
     run_on_ground(fleet, source)
+
+
+def test_ranks_that_resolve_latest_differently_fail_to_load(fleet):
+    source = """
+        import torch, torch.distributed.checkpoint as dcp
+        from torch.distributed.checkpoint._fsspec_filesystem import FsspecReader
+
+        torch.distributed.init_process_group("gloo")
+        url = "obt://sat-01/run/latest"
+        for step in range(2):
+            if step == torch.distributed.get_rank():
+                dcp.save({"step": torch.tensor(step)}, checkpoint_id=f"step-{step}", no_dist=True)
+                satellite.push(f"step-{step}", "run", wait=True)
+                reader = FsspecReader(url)
+                reader.read_metadata()
+            torch.distributed.barrier()
+        state = {"step": torch.tensor(-1)}
+        with assert_raises(dcp.CheckpointException) as context:
+            dcp.load(state, storage_reader=reader)
+        assert "load it again" in str(context.exception)
+        dcp.load(state, checkpoint_id=url)
+        assert state["step"] == 1
+        torch.distributed.destroy_process_group()
+    """
+    command = (FRAMEWORK_PYTHON, "-c", PRELUDE + textwrap.dedent(source))
+    variables = {"MASTER_PORT": find_free_port(), "WORLD_SIZE": 2}
+    for job in [fleet.start_program(*command, node="archive-1", RANK=rank, **variables) for rank in range(2)]:
+        job.wait()

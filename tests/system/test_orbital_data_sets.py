@@ -66,7 +66,10 @@ def test_satellite_lists_and_pulls_a_prefix(start_cluster, tmp_path):
 def test_prefix_without_a_contact_survives_a_restart_and_keeps_its_position(cluster, tmp_path):
     names = put_corpus(cluster, tmp_path / "corpus", 70, size_bytes=1000)
     end_contact(cluster)
-    assert "waiting for a contact" in cluster.run_command("sat-01", "shards", expected_status=1).stderr
+    assert (
+        "waiting for a contact"
+        in cluster.run_command("sat-01", "shards", "--timeout", 0, expected_status=1).stderr
+    )
     [abandoned] = cluster.run_json("sat-01", "pull", "corpus/", "--stream", "data")["transfers"]
     [request] = cluster.run_json("sat-01", "pull", "corpus/", "--stream", "data")["transfers"]
     [missing] = cluster.run_json("sat-01", "pull", "none/", "--stream", "data")["transfers"]

@@ -168,7 +168,9 @@ void register_shards_command(Command root) {
   ShardsOptions& options = set_client_action(command, run_shards);
   command.add_option("prefix", &options.prefix, "Only the shards whose names start with this");
   command.add_flag("--deleted", &options.is_deleted, "List the deleted shards instead");
-  command.add_option("--timeout", &options.timeout, "On an orbital node: wait this long for a contact")
+  command
+      .add_option("--timeout", &options.timeout,
+                  "On an orbital node: wait this long for a contact (default: 3 s)")
       .set_value_name("DURATION");
   command.set_footer(
       "`obt get`, `obt rm` and `obt prune` take shards/NAME or shards/PREFIX/.\n"
