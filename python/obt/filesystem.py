@@ -221,7 +221,7 @@ class ObtFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
 
 @functools.cache
 def _add_rank_comparison(reader_class: Any) -> None:
-    """Makes dcp.load fail if `latest` has moved between its ranks' lookups. They would mix two checkpoints."""
+    """Makes dcp.load fail, and not mix two checkpoints, if `latest` has moved between two ranks' lookups."""
     prepare_local_plan, prepare_global_plan = (
         reader_class.prepare_local_plan,
         reader_class.prepare_global_plan,
