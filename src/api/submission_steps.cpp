@@ -1,7 +1,6 @@
 #include "api/submission_steps.h"
 
 #include "api/authorization.h"
-#include "api/fleet_queries.h"
 #include "base/config/text_values.h"
 #include "format/manifest/restore_path.h"
 #include "roles/common/command_log.h"

@@ -12,6 +12,8 @@ from job_support import FRAMEWORK_PYTHON, requires_frameworks
 from lab_support import OBT, wait_until
 from obt.connection import Connection, load_endpoint
 from obt.shard_stream import ReadingPlan, Shard, ShardStream, list_shards, select_kept_shards
+from s3_support import create_certificate
+from test_access import create_token, tls_cluster  # noqa: F401
 
 SHARD_BYTES = 10_000
 PRELUDE = """
@@ -83,6 +85,28 @@ def test_stream_follows_any_position_within_its_limit(fleet, monkeypatch):
                     with stream.open_shard(*divmod(index, 12)) as path:
                         assert path.read_bytes() == (fleet.root / next(expected_shards).name).read_bytes()
                         assert count_inbox_bytes(fleet) <= prefetch_bytes
+
+
+def test_stream_works_over_tls_with_a_restricted_token(tls_cluster, tmp_path, monkeypatch):  # noqa: F811
+    tls_cluster.start_nodes(*tls_cluster.nodes)
+    tls_cluster.run_command("archive-1", "put", "-", "run-corpus/0", input="samples")
+    token = create_token(tls_cluster, "sat-01", "job", "--role", "submit", "--stream-prefix", "run-")
+    monkeypatch.setenv("OBT_TOKEN", token["env"]["OBT_TOKEN"])
+    monkeypatch.setenv("OBT_BINARY", str(OBT))
+    client = obt.Client("sat-01", tls_cluster.cluster_file)
+    with contextlib.closing(Connection(load_endpoint(client))) as connection:
+        with pytest.raises(obt.ObtError, match="limited to the prefixes"):
+            list_shards(connection, "other/")
+        with contextlib.closing(ShardStream(connection, "run-data")) as stream:
+            stream.begin_reading(
+                ReadingPlan(list_shards(connection, "run-corpus/"), None, 1, 100, None), 0, 0
+            )
+            with stream.open_shard(0, 0) as path:
+                assert path.read_text() == "samples"
+            assert not path.exists()
+    monkeypatch.setenv("OBT_CA_BUNDLE", str(create_certificate(tmp_path / "other.pem", "IP:127.0.0.1")))
+    with pytest.raises(obt.ObtError, match="CERTIFICATE_VERIFY_FAILED"):
+        list_shards(Connection(load_endpoint(client)), "run-corpus/")
 
 
 def test_stream_continues_behind_the_pulls_of_a_lost_disk(fleet, monkeypatch):
