@@ -18,6 +18,8 @@ A running CRC makes merging spans free: drop the boundary. Lists between nodes c
 smallest entries merge, so a directory of 1,000 equal files reads up to 4.2 times a member of 20 kB, against 1.05 with 300 files. In a profile of the
 satellite during a push of 400 MB, the CRC is not among the nine costliest symbols, so it takes less than 2.7%.
 
+They are encrypted with the payload's key, like the slice states. The first version sent them in the clear, and a CRC reveals a member of a few bytes.
+
 The manifest has no names. A binary search over the spans' first headers finds the member in about 9 reads of 512 bytes, and an unsorted archive falls back to all headers. A test reads
 members of 100 kB among 46 entries from MinIO within 1.1 times their size. Checkpoints of earlier releases are read whole and verified by their SHA-256.
 

@@ -14,12 +14,16 @@ constexpr std::size_t kMaximumRemoteProposals = 32;
 constexpr int kMaximumSkippedObstacles = 64;
 
 // The log keeps them as plaintext, so that `obt verify` needs no key. Nothing verifies a logged signature.
-void decrypt_slice_states(const PublisherClient& client, Manifest& manifest) {
-  if (!manifest.encryption || manifest.encryption->slice_states.empty()) return;
+void decrypt_part_digests(const PublisherClient& client, Manifest& manifest) {
+  std::optional<PayloadEncryption>& encryption = manifest.encryption;
+  if (!encryption || (encryption->slice_states.empty() && encryption->member_checksums.empty())) return;
   try {
-    manifest.content->slice_states = client.create_cipher(manifest)->transform_slice_states(
-        std::exchange(manifest.encryption->slice_states, {}));
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): they are only a hint.
+    const auto cipher = client.create_cipher(manifest);
+    manifest.content->slice_states =
+        cipher->transform_slice_states(std::exchange(encryption->slice_states, {}));
+    manifest.content->member_checksums =
+        cipher->transform_member_checksums(std::exchange(encryption->member_checksums, {}));
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the file's SHA-256 verifies it without them.
   }
 }
 
@@ -409,7 +413,7 @@ Proposal StreamPublisher::make_proposal(const Candidate& candidate) const {
                     has_object ? transfer.object : std::nullopt};
   if (has_object && transfer.manifest.direction == Direction::kPush) {
     proposal.decision.fingerprint = compute_fingerprint_value(transfer.object->receipt);
-    decrypt_slice_states(context_.client, proposal.decision.manifest);
+    decrypt_part_digests(context_.client, proposal.decision.manifest);
   }
   return proposal;
 }

@@ -106,10 +106,11 @@ struct PayloadEncryption {
   Bytes wrapped_secret;
   NodeId wrapping_node = kNoNode;        // Of a reply: the gateway whose pair key wraps the secret.
   std::vector<ChainState> slice_states;  // Of a push: Content::slice_states, encrypted.
+  Bytes member_checksums;                // Likewise.
   Bytes unknown_fields;
 
   bool operator==(const PayloadEncryption&) const = default;
-  OBT_FIELDS(key_id, sender_key, wrapped_secret, wrapping_node, slice_states)
+  OBT_FIELDS(key_id, sender_key, wrapped_secret, wrapping_node, slice_states, member_checksums)
 };
 
 // Identifies the bytes that a pull's custodians hold. `encryption` may be null.

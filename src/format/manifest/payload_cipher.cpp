@@ -52,6 +52,12 @@ std::vector<ChainState> PayloadCipher::transform_slice_states(std::vector<ChainS
   return states;
 }
 
+Bytes PayloadCipher::transform_member_checksums(Bytes checksums) const {
+  if (!checksums.empty())
+    cipher_.transform_bytes({static_cast<std::uint8_t>(StateKind::kMembers)}, checksums, checksums);
+  return checksums;
+}
+
 ChainState PayloadCipher::transform_state(StateKind kind, std::uint64_t position, ChainState state) const {
   Aes256Ctr::Nonce nonce{static_cast<std::uint8_t>(kind)};
   boost::endian::store_big_u64(nonce.data() + nonce.size() - sizeof position, position);

@@ -25,9 +25,10 @@ class PayloadCipher {
   void decrypt_fragment(Fragment& fragment) const;
   // Encrypts or decrypts Content::slice_states.
   std::vector<ChainState> transform_slice_states(std::vector<ChainState> states) const;
+  Bytes transform_member_checksums(Bytes checksums) const;  // Likewise.
 
  private:
-  enum class StateKind : std::uint8_t { kPayload, kSlice };
+  enum class StateKind : std::uint8_t { kPayload, kSlice, kMembers };
 
   ChainState transform_state(StateKind kind, std::uint64_t position, ChainState state) const;
   ChainState transform_chain_state(std::uint64_t boundary, const ChainState& state) const;

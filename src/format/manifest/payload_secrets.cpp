@@ -45,9 +45,11 @@ std::optional<PayloadSecret> PushSealer::seal_push(Manifest& push) {
   const PayloadSecret secret =
       derive_transfer_key(agreement->pair_key, kPushSecretLabel, push, content, key_id);
   push.encryption = {.key_id = key_id, .sender_key = agreement->sender_key};
-  if (!content.slice_states.empty()) {
-    push.encryption->slice_states = PayloadCipher(secret, content.payload_sha256)
-                                        .transform_slice_states(std::exchange(content.slice_states, {}));
+  if (!content.slice_states.empty() || !content.member_checksums.empty()) {
+    const PayloadCipher cipher(secret, content.payload_sha256);
+    push.encryption->slice_states = cipher.transform_slice_states(std::exchange(content.slice_states, {}));
+    push.encryption->member_checksums =
+        cipher.transform_member_checksums(std::exchange(content.member_checksums, {}));
   }
   return secret;
 }

@@ -115,6 +115,10 @@ void TransferRegistry::move_to_end(CustodyEntry& entry) {
 TransferId TransferRegistry::record_refusal(const Manifest& manifest, Reason reason,
                                             DeadlineStatus deadline_status) {
   TransferStatus status = describe_manifest(manifest);
+  if (status.content) {  // A refusal passes through a station without encryption.
+    status.content->slice_states.clear();
+    status.content->member_checksums.clear();
+  }
   status.state = TransferState::kRefused;
   status.reason = std::move(reason);
   status.deadline_status = deadline_status;

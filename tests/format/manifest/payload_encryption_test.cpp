@@ -151,11 +151,16 @@ TEST_F(PayloadSecretTest, EachPushHasItsOwnSecretWhichOnlyGatewaysOpen) {
 TEST_F(PayloadSecretTest, SliceStatesLeaveTheContentAndAreEncrypted) {
   const std::vector<ChainState> states{{1, 2, 3, 4, 5, 6, 7, 8}, {1, 2, 3, 4, 5, 6, 7, 8}};
   manifest.content->slice_states = states;
+  const Bytes member_checksums(20, 1);
+  manifest.content->member_checksums = member_checksums;
   const PayloadCipher cipher(sealer.seal_push(manifest).value(), manifest.content->payload_sha256);
   const Bytes encoded = encode_tagged(manifest);
   EXPECT_TRUE(std::ranges::search(encoded, states[0]).empty());
   EXPECT_NE(manifest.encryption->slice_states.at(0), manifest.encryption->slice_states.at(1));
   EXPECT_EQ(cipher.transform_slice_states(manifest.encryption->slice_states), states);
+  EXPECT_TRUE(manifest.content->member_checksums.empty());
+  EXPECT_NE(manifest.encryption->member_checksums, member_checksums);
+  EXPECT_EQ(cipher.transform_member_checksums(manifest.encryption->member_checksums), member_checksums);
 }
 
 TEST_F(PayloadSecretTest, ResealedPushKeepsItsSecretAfterTheArchiveHasLostItsKey) {
