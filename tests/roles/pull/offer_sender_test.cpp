@@ -16,8 +16,9 @@ TEST_F(OfferSenderTest, DeadlineAndItsPredecessorsGoFirst) {
     return PullOffer{*entry.manifest};
   };
   CustodyAgent& agent = get_agent();
-  OfferSender sender(agent.context, agent.peers, agent.router, agent.ledger, describe_offer,
-                     [](NodeId) { return true; });
+  OfferSender sender(
+      agent.context, agent.peers, agent.router, agent.ledger, describe_offer, [](NodeId) { return true; },
+      [](NodeId, const PullOfferList&) {});
   const auto add_offer = [&](const Manifest& request) {
     CustodyEntry& entry = add_entry();
     entry.manifest = request;
