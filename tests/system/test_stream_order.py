@@ -220,3 +220,23 @@ def test_archive_decides_the_abandonment_of_a_push_that_an_equal_push_can_comple
     fleet.start_nodes("archive-1")
     fleet.wait_for_file(repeated)
     wait_until(lambda: fleet.get_status(damaged, "sat-01")["state"] == fleet.get_status(damaged)["state"])
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+def test_disk_loss_does_not_wait_for_a_station_that_never_met_the_node(tmp_path, has_run):
+    cluster = ArchiveCluster(tmp_path, None)
+    cluster.configure_nodes(NODE_IDS)
+    try:
+        cluster.start_nodes("archive-1", "gs-01")
+        if has_run:
+            cluster.start_nodes("gs-02")
+            wait_until(lambda: list((cluster.store / "custody" / str(NODE_IDS["gs-02"])).glob("*")))
+            cluster.kill_nodes("gs-02")
+        cluster.start_nodes("sat-01")
+        cluster.publish_file("a")
+        cluster.wipe_node("sat-01")
+        cluster.start_nodes("sat-01")
+        cluster.publish_file("b")
+        assert cluster.list_files() == {1: "a", 2: "b"}
+    finally:
+        cluster.kill_nodes(*cluster.processes)

@@ -82,7 +82,10 @@ TEST_P(SimulatedCustodyScopeTest, UnplannedPassTakesCustodyWhileTheStoreIsDown) 
 TEST_P(SimulatedCustodyScopeTest, CutOffStationTakesNothingOutsideItsScope) {
   add_unplanned_pass(kOtherStation);
   add_outage(kPartition, kOtherStation, 8s, kReturnTime);
-  options.inspect_nodes = [](const SimulationContext& context, const SimulatedNodes&) {
+  options.inspect_nodes = [](const SimulationContext& context, const SimulatedNodes& nodes) {
+    if (context.get_time() == 15s || context.get_time() == 25s) {
+      EXPECT_EQ(nodes.at(kOtherStation).lists_problem("custody_withheld", ""), context.get_time() == 15s);
+    }
     if (context.get_time() > kReturnTime) return;
     for (const ObservedTraceEvent& entry : context.observation.trace) EXPECT_NE(entry.node, kOtherStation);
   };

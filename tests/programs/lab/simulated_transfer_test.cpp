@@ -136,6 +136,14 @@ std::int64_t measure_journal_entries(FileSystem& disk, const Path& data_director
 
 FleetUsage measure_usage(const SimulationContext& context, SimulatedNodes& nodes) {
   const auto get_heap_bytes = [] {
+    // mallinfo2() counts the chunks in glibc's thread cache as used, so every sample first fills that cache.
+    constexpr std::size_t kMaximumCachedBytes = 1032;
+    constexpr std::size_t kChunksPerSize = 8;
+    for (std::size_t size_bytes = 24; size_bytes <= kMaximumCachedBytes; size_bytes += 16) {
+      void* volatile chunks[kChunksPerSize] = {};
+      for (void* volatile& chunk : chunks) chunk = std::malloc(size_bytes);
+      for (void* chunk : chunks) std::free(chunk);
+    }
     return static_cast<std::int64_t>(mallinfo2().uordblks + mallinfo2().hblkhd);
   };
   FleetUsage usage{.other_heap_bytes = get_heap_bytes()};
