@@ -4,6 +4,7 @@
 
 #include "archive/shards/shard_locations.h"
 #include "archive/shards/shard_names.h"
+#include "base/core/rounding.h"
 #include "format/content/chunk_pipeline.h"
 #include "format/content/payload/payload_decoder.h"
 #include "format/content/zstd_stream.h"
@@ -132,32 +133,41 @@ void read_located_range(ObjectStore& store, const LocationRecord& location, std:
   std::ranges::copy(ByteView(location.inline_payload).subspan(offset, bytes.size()), bytes.begin());
 }
 
-ChainState read_chain_state(ObjectStore& store, const LocationRecord& location, std::uint64_t boundary) {
+// The states at the multiples of kMinimumSegmentBytes from range.begin to range.end, and at the payload's
+// end.
+std::vector<ChainState> read_chain_states(ObjectStore& store, const LocationRecord& location,
+                                          const Content& content, Range range) {
+  const bool is_last = range.end == content.payload_bytes;
+  const std::uint64_t first_index = range.begin / kMinimumSegmentBytes;
+  std::vector<ChainState> states(divide_rounding_up(range.size(), kMinimumSegmentBytes) + (is_last ? 0 : 1),
+                                 kInitialChainState);
   if (location.is_inline()) {
-    Bytes prefix(boundary);
-    read_located_range(store, location, /*offset=*/0, prefix);
-    Sha256Hasher hasher;
-    hasher.append_bytes(prefix);
-    return hasher.get_state();
+    Bytes payload(content.payload_bytes);
+    read_located_range(store, location, /*offset=*/0, payload);
+    HashChainBuilder builder(kMinimumSegmentBytes);
+    builder.append_bytes(payload);
+    std::copy_n(builder.take_begin_states().begin() + first_index, states.size(), states.begin());
+  } else if (content.payload_bytes > kMinimumSegmentBytes) {
+    store.read_range(location.chain_key, first_index * sizeof(ChainState),
+                     {reinterpret_cast<std::uint8_t*>(states.data()), states.size() * sizeof(ChainState)});
   }
-  ChainState state;
-  store.read_range(location.chain_key, boundary / kMinimumSegmentBytes * state.size(), state);
-  return state;
+  if (is_last) states.push_back(content.payload_sha256);
+  return states;
 }
 
+// With its inner states, the fragment's segments are verified in parallel.
 Fragment read_located_fragment(ObjectStore& store, const LocationRecord& location, const Content& content,
                                const PayloadDescriptor& descriptor, Range range, const std::string& object) {
-  const auto read_state = [&](std::uint64_t boundary) {
-    if (boundary == 0) return kInitialChainState;
-    return boundary < content.payload_bytes ? read_chain_state(store, location, boundary)
-                                            : content.payload_sha256;
-  };
   Fragment fragment{describe_plaintext(descriptor), range.begin, Buffer::allocate(range.size())};
+  std::vector<ChainState> states;
   store.run_jobs(std::to_array<BlockingJob>({
       [&] { read_located_range(store, location, range.begin, fragment.data.get_view()); },
-      [&] { fragment.begin_state = read_state(range.begin); },
-      [&] { fragment.end_state = read_state(range.end); },
+      [&] { states = read_chain_states(store, location, content, range); },
   }));
+  fragment.begin_state = states.front();
+  fragment.end_state = states.back();
+  for (std::size_t index = 1; index < fragment.count_segments(); ++index)
+    fragment.inner_states.push_back(states[index * descriptor.segment_bytes / kMinimumSegmentBytes]);
   if (!verify_fragment(fragment)) {
     throw Error(ErrorCode::kMalformedData, "{} is corrupt between offsets {} and {}; put the shard again",
                 location.is_inline() ? object : store.format_location(location.payload_key), range.begin,

@@ -1,0 +1,73 @@
+# End-to-end encryption of payloads
+
+## Problem
+
+Stations are often rented, and could read every checkpoint and shard that they held. The limits were 0.25 CPU s/GB at each end, no loss of ratio or
+efficiency, parts that decode in any order, one cached copy of a shard for all satellites, and satellites of 0.4.0 that continue.
+
+## What the primitives cost
+
+Segments of 64 KiB in the cache, on one Zen 5 core of a busy machine; two runs each.
+
+| Primitive | s/GB |
+|---|---|
+| AES-256-CTR, intel-ipsec-mb 1.3 (VAES) | 0.039, 0.040 |
+| AES-256-GCM, intel-ipsec-mb | 0.064, 0.078 |
+| AES-256-CTR, OpenSSL 3.0 (AES-NI only) | 0.143, 0.139 |
+| ChaCha20, libsodium | 0.52, 0.50 |
+| CRC-32C, ISA-L | 0.021, 0.021 |
+| SHA-256, one stream | 0.72, 0.69 (0.55 to 0.62 when idle) |
+| `crypto_box_seal` | 70 µs a call |
+
+The cipher is cheap. **The hash is the cost**, and that decided the design. Arm uses OpenSSL, and was not measured.
+
+## Where to encrypt
+
+| Option | Verdict |
+|---|---|
+| A. At the entrance of `ChunkPipeline`, with the SHA-256 chain over the ciphertext. This was the plan, and I expected to build it. | Not built. An incompressible file shares one SHA-256 with its payload, and would need a second: 0.6 s/GB. It would also need a part index, because the payload's states no longer verify the file. A shard would be stored twice for old satellites, or get a second chain with its own collection, backup and migration. A restore that is served from the visible file would need a pass before its reply. The store would be unreadable without a key. |
+| B. A, with a chain of segment digests in 16 lanes | Not built. 0.27 + 0.04 s/GB still misses the limit, and the rest of A remains. |
+| C. Plaintext at both ends, encrypted only between them | Not built. It keeps the hard link. But a gateway could take no fragment before its manifest or without the key, and would encrypt again for a second copy. |
+| **D. The source stores plaintext and encrypts each fragment as it sends it. Every receiver stores ciphertext. Staging reads through a decrypting reader.** | Built. No stored format of a source or of the store changes, and nothing is hashed twice. Pushes, supplies, shards, deltas and restores all pass one function, `SendQueue::encrypt_chunk()`. |
+
+D has two costs.
+
+**Custodians cannot verify the SHA-256 chain.** They verify a CRC-32C for each segment instead. Their check was unkeyed before as well: a fragment brings its own
+states, so it only ever found accidents, and forgeries were found in staging. A CRC taken after the encryption would have left a gap, in which a flipped bit is acknowledged
+and then evicted in orbit. So the source decrypts each segment again and compares it with the CRC that it stored at the push. That doubles the cipher's cost,
+and is why x86 needs VAES: OpenSSL would take 0.30 s/GB. An accident now passes a custodian with a probability of 2^-32, and is then found at the destination.
+
+**An incompressible file is written twice at its destination**, where it was a hard link, and needs the space for both, as a compressed file always did.
+
+## Nonces
+
+With the offset as the nonce, one key would encrypt two plaintexts in a real case: a gateway serves a visible file that someone has changed, and notices only at its end.
+So a segment's nonce is its encrypted end state, which depends on every byte so far. That costs nothing, since the states travel anyway. It also makes the ciphertext
+deterministic, so restarts, several gateways and neighbors produce the same bytes without storing anything. Each payload still has its own key.
+
+GCM's tags would take 16 bytes for each segment, and add nothing to the signed digests.
+
+## Keys
+
+| Question | Options | Choice |
+|---|---|---|
+| A push's secret | A sealed box for each push: 83 bytes and 70 µs on the loop, which is a fifth of it at 3,000 pushes a second. One ephemeral key for each process: about 45 bytes and a BLAKE2b. | The second. The node stores the secret, so it can wrap it for a new key without changing the ciphertext. |
+| A shard's secret | Random and stored: gateways must agree, and backups must copy it. From the content alone: stations know its SHA-256. From the archive's key and the SHA-256. | The third. It covers every payload of the file, so alternatives and fallbacks need no further key. |
+| Wrapping it | A new key for each satellite; the existing pair key | The pair key. A satellite that cannot unwrap asks again. |
+| Carrying the public half | A new file; a line for node 0 in `public_keys` | The line. Release 0.4.0 ignores it. |
+
+## Old satellites
+
+I first put the encryption into `Content`. But a satellite of 0.4.0 copies the content into its signed request, unknown fields included, and so would have asked for what it cannot read.
+It copies no field of the reply's `Manifest`. With the field there, its request overrides the reply as any request does, and no negotiation is needed.
+
+A gateway guesses only for prefetching, and guesses "encrypted" unless the node's report is of 0.4.0. A station could replay such a report, so a gateway never returns to that guess.
+A satellite that is replaced by one of 0.4.0 therefore loses its prefetching.
+
+## Found on the way
+
+- The manifest's slice states were SHA-256 states of the plaintext. With the digest, they give away a short last slice by brute force. They are encrypted now, and the gateway logs them decrypted.
+- `verify_fragment()` accepts an encrypted fragment by its checksums. Staging of a plaintext manifest would have accepted one too, and published any bytes. `ChainVerifier` refuses them.
+- A test replaces the whole key directory after a satellite has lost its disk, and expects its pending push. So a gateway keeps every payload key that it has loaded.
+- `ArchiveOutageCausesNoResendAroundAnUnconfiguredThinBackhaul` began to fail. It had passed by its seed: 15 of 40 seeds failed with encryption, and 15 without. One cause was
+  that nobody acknowledges a file that another station has delivered meanwhile. Counting delivered bytes leaves 11 and 12, whose cause I have not found.
