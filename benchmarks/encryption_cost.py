@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Prints each role's CPU time for a push and a pull, without and with a payload key, in alternating runs.
 
-It needs the target synthetic_checkpoint, and 8 times --gigabytes in --data-directory.
+It needs the target synthetic_checkpoint, and 5 times --gigabytes in --data-directory.
 """
 
 import argparse
 import collections
+import itertools
 import os
 import statistics
 import subprocess
@@ -31,8 +32,8 @@ def remove_payload_key(key_directory: Path) -> None:
         path.write_text("".join(line for line in lines if not line.startswith("0 ")))
 
 
-def measure_transfers(binary: Path, source: Path, is_encrypted: bool) -> Iterator[tuple[str, str, float]]:
-    """Yields the direction, a role or "elapsed", and the seconds for each GB of the file."""
+def measure_transfer(binary: Path, source: Path, direction: str, is_encrypted: bool) -> dict[str, float]:
+    """Returns the seconds for each GB of the file, by role and as "elapsed"."""
     gigabytes = source.stat().st_size / 1e9
     with PinnedFleet(binary, dict.fromkeys((*ROLES, "store"), source.parent)) as fleet:
         fleet.downlink_mbps = fleet.uplink_mbps = LINK_MBPS
@@ -41,19 +42,22 @@ def measure_transfers(binary: Path, source: Path, is_encrypted: bool) -> Iterato
             remove_payload_key(fleet.cluster_path.with_name("keys"))
         for role in ROLES:
             fleet.start_node(role, CORES)
-        fleet.run_command("archive", CORES, "put", source, "shard")
+        if direction == "pull":
+            fleet.run_command("archive", CORES, "put", source, "shard")
 
         def read_seconds() -> dict[str, float]:
             seconds = {role: read_cpu_seconds(fleet.processes[role].pid) for role in ROLES}
             return seconds | {"elapsed": time.monotonic()}
 
-        for direction, name in (("pull", "shard"), ("push", str(source))):
-            start_seconds = read_seconds()
-            transfer = fleet.run_command("orbital", CORES, direction, name, "--stream", direction, "--wait")
-            for label, seconds in read_seconds().items():
-                yield direction, label, (seconds - start_seconds[label]) / gigabytes
-            if hash_files(Path(transfer["path"])) != hash_files(source):
-                raise RuntimeError(f"{transfer['path']} differs from {source}")
+        start_seconds = read_seconds()
+        name = "shard" if direction == "pull" else str(source)
+        transfer = fleet.run_command("orbital", CORES, direction, name, "--stream", direction, "--wait")
+        costs = {
+            label: (seconds - start_seconds[label]) / gigabytes for label, seconds in read_seconds().items()
+        }
+        if hash_files(Path(transfer["path"])) != hash_files(source):
+            raise RuntimeError(f"{transfer['path']} differs from {source}")
+    return costs
 
 
 def write_sources(arguments: argparse.Namespace, directory: Path) -> Iterator[Path]:
@@ -82,10 +86,12 @@ def main() -> None:
             results: dict[tuple[str, str], dict[bool, list[float]]] = collections.defaultdict(
                 lambda: {False: [], True: []}
             )
-            for is_encrypted in (False, True) * arguments.repeats:
-                for direction, label, cost in measure_transfers(
-                    arguments.binary.resolve(), source, is_encrypted
-                ):
+            for direction, is_encrypted in itertools.product(
+                ("push", "pull"), (False, True) * arguments.repeats
+            ):
+                for label, cost in measure_transfer(
+                    arguments.binary.resolve(), source, direction, is_encrypted
+                ).items():
                     results[direction, label][is_encrypted].append(cost)
             for (direction, label), costs in results.items():
                 cells = (

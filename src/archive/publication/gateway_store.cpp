@@ -42,10 +42,10 @@ class GatewayStore final : public CustodyStore {
     reservations_.set_bytes(fragment.descriptor.id, fragment.descriptor.size_bytes);
     local_->write_fragment(std::move(fragment), std::move(callback));
   }
-  void read_fragment(const TransferId& id, Range range,
-                     std::function<void(std::optional<Fragment>)> callback) override {
+  void read_fragment(const TransferId& id, Range range, std::function<void(std::optional<Fragment>)> callback,
+                     FragmentTransform transform) override {
     if (spill_.has_payload(id)) return spill_.read_fragment(id, range, std::move(callback));
-    local_->read_fragment(id, range, std::move(callback));
+    local_->read_fragment(id, range, std::move(callback), std::move(transform));
   }
   std::shared_ptr<PayloadReader> open_reader(const TransferId& id) override {
     return spill_.has_payload(id) ? spill_.open_reader(id) : local_->open_reader(id);

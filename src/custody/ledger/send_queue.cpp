@@ -41,6 +41,12 @@ Range select_first_range(const CustodyEntry& entry, const IntervalSet& ranges) {
   return index.empty() ? ranges.front() : index;
 }
 
+// A push's source encrypts on the thread that has read the bytes, and has them in its cache.
+FragmentTransform create_encryption_step(const CustodyEntry& entry, const KeyRing& keys) {
+  if (!entry.payload_secret || entry.direction != Direction::kPush) return nullptr;
+  return std::bind_front(&PayloadCipher::encrypt_fragment, entry.create_cipher(keys));
+}
+
 }  // namespace
 
 SendQueue::SendQueue(NodeContext& context, LinkLayer& link, Ledger& ledger, NodeId peer)
@@ -179,19 +185,20 @@ bool SendQueue::start_read(const Candidate& candidate, bool is_fallback, std::ui
   if (policy.read_external_fragment(*entry, range, finish)) return true;
   const IntervalSet held = IntervalSet(range) & ledger_.get_held_ranges(*entry);
   entry->freed -= held;
-  context_.store.read_fragment(entry->id, range,
-                               [this, finish, held, id = entry->id,
-                                start_time = context_.get_time()](std::optional<Fragment> fragment) {
-                                 read_latency_.record_operation(start_time, context_.get_time());
-                                 CustodyEntry* failed_entry = fragment ? nullptr : ledger_.find_entry(id);
-                                 if (failed_entry != nullptr) {
-                                   ledger_.record_release(
-                                       *failed_entry,
-                                       held - failed_entry->freed - ledger_.get_held_ranges(*failed_entry),
-                                       TraceEventType::kDiscarded);
-                                 }
-                                 finish(std::move(fragment));
-                               });
+  context_.store.read_fragment(
+      entry->id, range,
+      [this, finish, held, id = entry->id,
+       start_time = context_.get_time()](std::optional<Fragment> fragment) {
+        read_latency_.record_operation(start_time, context_.get_time());
+        CustodyEntry* failed_entry = fragment ? nullptr : ledger_.find_entry(id);
+        if (failed_entry != nullptr) {
+          ledger_.record_release(*failed_entry,
+                                 held - failed_entry->freed - ledger_.get_held_ranges(*failed_entry),
+                                 TraceEventType::kDiscarded);
+        }
+        finish(std::move(fragment));
+      },
+      create_encryption_step(*entry, context_.keys));
   return true;
 }
 
@@ -218,7 +225,7 @@ void SendQueue::finish_read(std::uint64_t serial_number, const TransferId& id, R
   ready_observers.notify_observers();
 }
 
-// Plaintext that does not pass through here is never sent: find_ready_chunk() compares the descriptors.
+// For a source that returns plaintext. That is never sent: find_ready_chunk() compares the descriptors.
 void SendQueue::encrypt_chunk(std::uint64_t serial_number, const CustodyEntry& entry, Fragment fragment) {
   const auto finish =
       std::bind_front(&SendQueue::finish_read, this, serial_number, entry.id, fragment.get_range());

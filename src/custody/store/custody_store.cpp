@@ -58,8 +58,8 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
     writer_.write_fragment(std::move(fragment), std::move(callback));
   }
 
-  void read_fragment(const TransferId& id, Range range,
-                     std::function<void(std::optional<Fragment>)> callback) override {
+  void read_fragment(const TransferId& id, Range range, std::function<void(std::optional<Fragment>)> callback,
+                     FragmentTransform transform) override {
     const SharedPayload payload = index_.find_payload(id);
     if (!payload || !payload->durable_ranges.contains_range(range)) {
       return loop_.schedule_callback(loop_.get_time(), std::bind_front(std::move(callback), std::nullopt));
@@ -67,7 +67,7 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
     scrubber_.record_activity();
     const auto read = std::make_shared<PayloadRead>(payload, range);
     loop_.submit_work(
-        WorkLane::kRead, [read] { read->read_segments(); },
+        WorkLane::kRead, [read, transform = std::move(transform)] { read->read_segments(transform); },
         [this, read, payload, callback = std::move(callback)](const std::optional<Error>& error) {
           problems_.record_outcome("payload read", error);
           if (payload->storage->take_repair_flag()) problems_.record_repair();

@@ -26,6 +26,8 @@ enum class RecordTable {
   kMaximum = kDeferredPull
 };
 
+using FragmentTransform = std::function<void(Fragment&)>;
+
 enum class WriteOutcome {
   kDurable,  // Verified, and synced with its metadata. Also the outcome for a duplicate.
   kCorrupt,  // The data does not lead from begin_state to end_state, or the descriptor conflicts.
@@ -109,8 +111,10 @@ class CustodyStore {
   virtual void write_fragment(Fragment fragment, std::function<void(WriteOutcome)> callback) = 0;
   // Repairs corrupt and unreadable segments where it can. Otherwise it drops them from the durable ranges and
   // returns nullopt, as it does for a range that was released or whose file cannot be opened.
+  // `transform` runs on the thread that has read an intact fragment from the local disk. It may throw.
   virtual void read_fragment(const TransferId& id, Range range,
-                             std::function<void(std::optional<Fragment>)> callback) = 0;
+                             std::function<void(std::optional<Fragment>)> callback,
+                             FragmentTransform transform = nullptr) = 0;
   virtual std::shared_ptr<PayloadReader> open_reader(const TransferId& id) = 0;  // Null if unknown.
 
   // descriptor.size_bytes is the expected size, or 0 if unknown.

@@ -11,7 +11,7 @@ class PayloadRead {
       : payload_(std::move(payload)), range_(range), release_count_(payload_->release_count) {}
 
   // On a worker thread. A missing file counts as damage; other errors are thrown.
-  void read_segments();
+  void read_segments(const FragmentTransform& transform = nullptr);
   void repair_redundancy();  // Does nothing unless the range is an intact stripe that has a parity file.
 
   // Afterwards, on the loop's thread.

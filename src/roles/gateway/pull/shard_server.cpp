@@ -264,9 +264,12 @@ void ShardServer::read_fragment(const CustodyEntry& entry, Range range, const Re
   context_.loop.submit_work(
       WorkLane::kRequest,
       [fragment, &archive = archive_, content = *entry.find_content(), descriptor = *entry.descriptor, range,
-       reader, object = entry.manifest ? entry.manifest->name : ""] {
-        *fragment = reader ? reader->read_fragment(descriptor, range)
-                           : archive.read_shard_fragment(content, descriptor, range, object);
+       reader, cipher = entry.create_cipher(context_.keys),
+       object = entry.manifest ? entry.manifest->name : ""] {
+        Fragment read = reader ? reader->read_fragment(descriptor, range)
+                               : archive.read_shard_fragment(content, descriptor, range, object);
+        if (cipher) cipher->encrypt_fragment(read);
+        *fragment = std::move(read);
       },
       [this, fragment, callback, range, reader, id = entry.id,
        generation = entry.payload_generation](const std::optional<Error>& error) {
