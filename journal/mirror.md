@@ -50,7 +50,9 @@ docs/benchmarks.md has the table, from one run at a load average of 120 on 32 co
 
 ## Not done
 
-- The simulator combines a mirror with no restore, expiry, unmount or damaged record of the primary.
+- The simulator combines a mirror with no restore or expiry, and a promotion with no damage of the primary. A trial with
+  expiry stalled in 37 of 160 histories: in those that were read, the mirror had records that the accepted primary lacked,
+  so releases waited for an operator to promote it or to attach an empty one.
 - Gateways that kept their disks list a push as `failed` until it is published again, and `abandon --lost` would take it.
 - `archive copy` keeps its own planning of deletions for a full or damaged destination (`file_copy.cpp`). A mirror needs
   none, because it stops at the first file that it cannot copy, and a backup must continue.

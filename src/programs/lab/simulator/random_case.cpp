@@ -88,10 +88,17 @@ class CaseGenerator {
 
   Duration draw_time() { return draw_busy_time(scenario_, random_); }
 
-  // The simulated operator does not repair a primary that has a mirror.
+  // A primary that has lost records or files needs a new mirror, which the simulated operator does not
+  // attach. StoreFaults repairs the store at the primary's path, so it must not meet a promotion.
   void remove_primary_damage() {
-    std::erase_if(result_.store_faults,
-                  [](const StoreFault& fault) { return fault.type != StoreFaultType::kFull; });
+    const bool has_promotion = std::ranges::any_of(result_.mirror_faults, [](const MirrorFault& fault) {
+      return fault.type == MirrorFaultType::kLostPrimary || fault.type == MirrorFaultType::kEarlyPromotion;
+    });
+    std::erase_if(result_.store_faults, [&](const StoreFault& fault) {
+      return fault.type != StoreFaultType::kFull &&
+             (has_promotion || fault.type == StoreFaultType::kRestore ||
+              fault.type == StoreFaultType::kExpiry);
+    });
     std::erase_if(result_.base_faults,
                   [](const BaseFault& fault) { return fault.type == BaseFaultType::kPrunedFiles; });
   }
