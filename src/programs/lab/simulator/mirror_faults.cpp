@@ -99,7 +99,9 @@ void MirrorFaults::run_steps() {
 void MirrorFaults::add_promotion_steps(const MirrorFault& fault) {
   const auto is_skipped = std::make_shared<bool>();
   add_step([this, &fault, is_skipped] {
-    *is_skipped = !is_mirror_complete();
+    // A failed promotion has already fenced it.
+    *is_skipped =
+        !is_mirror_complete() && read_simulated_role(disk_, kSimulatedMirrorRoot) < MirrorRole::kFenced;
     if (*is_skipped) return has_destroyed_gateway();
     if (fault.type == MirrorFaultType::kEarlyPromotion) {
       promote_store();

@@ -114,7 +114,14 @@ void RestoreClient::check_outcomes() const {
         has_lost_disk ? std::ranges::any_of(nodes_, lists_size_refusal, &SimulatedNodes::value_type::second)
                       : lists_size_refusal(node);
     const bool is_request_lost = restore.ordered_by == kNoNode ? has_lost_disk : is_ticket_forgotten(index);
-    if (is_too_large || is_request_lost || may_lack_published_file(context_, restore.row_index)) continue;
+    // A push that a promoted mirror lacks is pending again.
+    const bool is_push_abandoned =
+        context_.observation.transfers[restore.row_index].abandon_request_time &&
+        std::ranges::count(context_.observation.files, format_transfer_name(restore.row_index),
+                           &ObservedFile::name) == 0;
+    if (is_too_large || is_request_lost || is_push_abandoned ||
+        may_lack_published_file(context_, restore.row_index))
+      continue;
     context_.add_violation(
         Promise::kNoSilentDrop, restore.row_index,
         fmt::format("its restore {} never appeared on {}", to_string(reply.id), node.get_config().name));
