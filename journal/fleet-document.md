@@ -33,6 +33,8 @@ The document is not in the store. It authenticates itself, so any ground node su
 | Uplink for the first document | | 75 kB |
 | Uplink during an added satellite; an added station | | 1.5 kB; 3.8 kB, with about 1.5 kB a second of idle traffic |
 
+Before a fleet's first apply, `keygen` still updates every list that needs the new node: 12 MB for a satellite at 1,024 x 128 x 8, instead of 105 MB.
+
 The saving for a new fleet is that of the shorter lists alone; the others come from the document.
 
 ## Rotation without sending a secret

@@ -1,6 +1,7 @@
 """`obt fleet apply`, in a fleet whose nodes each have a cluster file and a key directory of their own."""
 
 import datetime
+import signal
 
 import pytest
 from archive_cluster import ArchiveCluster, copy_path, remove_path
@@ -120,6 +121,19 @@ def test_removed_station_stays_out_after_restarts_and_disk_losses(cluster):
     assert "was removed" in cluster.run_command("archive-1", "fleet", "apply", expected_status=1).stderr
 
 
+def test_gateway_is_added_and_the_first_one_removed(cluster):
+    apply_fleet(cluster)
+    cluster.publish_file("a")
+    add_node(cluster, "archive-2", 22, "archive")
+    apply_fleet(cluster)
+    cluster.start_nodes("archive-2")
+    wait_until(lambda: not list_outdated_nodes(cluster))
+    remove_node(cluster, "archive-1")
+    assert cluster.run_json("archive-2", "fleet", "apply")["removed"] == ["archive-1"]
+    assert cluster.publish_file("b")["sequence"] == 2
+    wait_until(lambda: cluster.list_files(node="archive-2") == {1: "a", 2: "b"})
+
+
 def test_first_document_can_remove_a_satellite(cluster):
     remove_node(cluster, "sat-01")
     assert apply_fleet(cluster)["removed"] == ["sat-01"]
@@ -170,6 +184,23 @@ def test_replaced_key_locks_out_whoever_has_the_old_one(cluster):
     remove_path(cluster.get_machine_directory("gs-01"))
     cluster.start_nodes("gs-01")
     cluster.publish_file("a")
+
+
+def test_rotation_by_files_works_beside_the_document(cluster):
+    apply_fleet(cluster)
+    old_key_ids = {node["key_id"] for node in list_nodes(cluster).values()}
+    for option in ("--rotate", "--rotate", "--retire"):
+        wait_until(
+            lambda option=option: cluster.run_tool("keygen", option, expected_status=None).returncode == 0
+        )
+        for node, process in cluster.processes.items():
+            for path in (cluster.directory / "keys" / node).iterdir():
+                copy_path(path, cluster.get_machine_directory(node) / "keys" / node / path.name)
+            process.send_signal(signal.SIGHUP)
+        apply_fleet(cluster)
+        cluster.publish_file(option.lstrip("-"))
+    wait_until(lambda: not list_outdated_nodes(cluster))
+    assert not old_key_ids & {node["key_id"] for node in list_nodes(cluster).values()}
 
 
 def test_document_of_another_fleet_key_is_refused(cluster):

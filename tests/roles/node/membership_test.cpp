@@ -131,6 +131,15 @@ TEST_F(MembershipTest, RevokedKeysStayRevokedAfterTheDataDirectoryIsLost) {
   EXPECT_EQ(list_keys(wiped, kSatellite, kStation), new_document->find_member(kStation)->identity.keys);
 }
 
+TEST_F(MembershipTest, ReplayedDocumentIsRefusedAlsoAfterARestart) {
+  Membership membership = open_membership(kSatellite);
+  const SharedFleetDocument old_document = apply_cluster();
+  remove_node(kOtherStation);
+  store_document(membership, apply_cluster());
+  EXPECT_THROW(membership.set_document(old_document, random), Error);
+  EXPECT_THROW(open_membership(kSatellite).set_document(old_document, random), Error);
+}
+
 TEST_F(MembershipTest, DamagedDocumentIsIgnored) {
   Membership membership = open_membership(kStation);
   store_document(membership, apply_cluster());

@@ -48,11 +48,7 @@ void FleetDistributor::load_document(SharedFleetDocument document, EventLoop::Co
     throw Error(ErrorCode::kInvalidArgument, "the fleet document is partial, or lacks {} itself",
                 context_.get_name(context_.self));
   }
-  if (version < membership_.get_version()) {
-    throw Error(ErrorCode::kAlreadyExists, "fleet version {} does not follow this node's version {}",
-                get_fleet_version_number(version), get_fleet_version_number(membership_.get_version()));
-  }
-  if (version > membership_.get_version()) adopt_document(std::move(document));
+  if (version != membership_.get_version()) adopt_document(std::move(document));
   load_completions_.push_back(std::move(completion));
   store_timer_.arm_after(0s);
 }

@@ -76,6 +76,10 @@ bool Membership::is_endorsed(const PublicKey& fleet_key, NodeId endorser,
 void Membership::set_document(SharedFleetDocument document, RandomSource& random) {
   const FleetHeader& header = document->header;
   check_fleet_key(header.fleet_key);
+  if (header.version < get_version()) {
+    throw Error(ErrorCode::kAlreadyExists, "fleet version {} does not follow this node's version {}",
+                get_fleet_version_number(header.version), get_fleet_version_number(get_version()));
+  }
   const auto has_valid_endorsement = [&](NodeId gateway) {
     const FleetMember* member = document->find_member(gateway);
     return member != nullptr &&

@@ -43,7 +43,7 @@ class Membership {
 
   // Throws kUnauthorized if the node is known to have another fleet key.
   void check_fleet_key(const PublicKey& fleet_key) const;
-  // Takes a verified document. Throws kUnauthorized unless the node trusts its fleet key.
+  // Takes a verified document. Throws unless the node trusts its fleet key, and has no later version.
   void set_document(SharedFleetDocument document, RandomSource& random);
   bool add_introduction(const Introduction& introduction);  // Returns whether it was valid and new.
   std::vector<Introduction> list_introductions(NodeId peer);
