@@ -188,6 +188,7 @@ def test_replaced_key_locks_out_whoever_has_the_old_one(cluster):
 
 def test_rotation_by_files_works_beside_the_document(cluster):
     apply_fleet(cluster)
+    wait_until(lambda: not list_outdated_nodes(cluster))
     old_key_ids = {node["key_id"] for node in list_nodes(cluster).values()}
     for option in ("--rotate", "--rotate", "--retire"):
         wait_until(
