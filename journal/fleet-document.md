@@ -22,7 +22,7 @@ The header signs one digest of the ground nodes and one of the satellites. A sat
 
 The document is not in the store. It authenticates itself, so any ground node supplies any other, and the administration machine has it too. Mirror, backup and restore need nothing.
 
-`benchmarks/fleet_changes.py`, 4,096 x 256 x 32 with one node of each role running, one run on a loaded machine:
+`benchmarks/fleet_changes.py`, 4,096 x 256 x 32 with one node of each role running, on a loaded machine; two runs, the worse shown:
 
 | | Before | After |
 |---|---|---|
