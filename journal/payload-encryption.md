@@ -28,7 +28,7 @@ The cipher is cheap. **The hash is the cost**, and that decided the design. Arm 
 | A. At the entrance of `ChunkPipeline`, with the SHA-256 chain over the ciphertext. This was the plan, and I expected to build it. | Not built. An incompressible file shares one SHA-256 with its payload, and would need a second: 0.6 s/GB. It would also need a part index, because the payload's states no longer verify the file. A shard would be stored twice for old satellites, or get a second chain with its own collection, backup and migration. A restore that is served from the visible file would need a pass before its reply. The store would be unreadable without a key. |
 | B. A, with a chain of segment digests in 16 lanes | Not built. 0.27 + 0.04 s/GB still misses the limit, and the rest of A remains. |
 | C. Plaintext at both ends, encrypted only between them | Not built. It keeps the hard link. But a gateway could take no fragment before its manifest or without the key, and would encrypt again for a second copy. |
-| **D. The source stores plaintext and encrypts each fragment as it sends it. Every receiver stores ciphertext. Staging reads through a decrypting reader.** | Built. No stored format of a source or of the store changes, and nothing is hashed twice. Pushes, supplies, shards, deltas and restores all pass one function, `SendQueue::encrypt_chunk()`. |
+| **D. The source stores plaintext and encrypts each fragment as it sends it. Every receiver stores ciphertext. Staging reads through a decrypting reader.** | Built. No stored format of a source or of the store changes, and nothing is hashed twice. Pushes, supplies, shards, deltas and restores all pass one check, in `SendQueue`. |
 
 D has two costs.
 
@@ -38,6 +38,29 @@ and then evicted in orbit. So the source decrypts each segment again and compare
 and is why x86 needs VAES: OpenSSL would take 0.30 s/GB. An accident now passes a custodian with a probability of 2^-32, and is then found at the destination.
 
 **An incompressible file is written twice at its destination**, where it was a hard link, and needs the space for both, as a compressed file always did.
+
+## Measured
+
+`benchmarks/encryption_cost.py --gigabytes 1.5` on an idle machine of 32 cores, with ext4 and a link of 4 Gbit/s: the whole process's CPU s/GB, without and then with a key, in three alternating runs.
+
+| Transfer | Source | Station | Destination | Elapsed s/GB |
+|---|---|---|---|---|
+| Push of a checkpoint | 4.47 to 4.54; 4.62 to 4.98 | 1.85 to 2.10; 1.52 to 1.60 | 3.02 to 3.24; 2.76 to 2.88 | 3.02 to 3.16; 3.07 to 3.13 |
+| Pull of a checkpoint | 2.19 to 2.42; 2.60 to 2.97 | 2.06 to 2.12; 1.60 to 1.70 | 2.98 to 3.25; 2.76 to 2.90 | 1.94 to 2.10; 1.88 to 2.11 |
+| Push of random bytes | 2.34 to 2.54; 2.76 to 2.91 | 2.73 to 3.07; 2.20 to 2.34 | 2.19 to 2.36; 2.04 to 2.17 | 2.25 to 2.41; **2.77 to 3.12** |
+| Pull of random bytes | 2.90 to 3.35; 3.33 to 3.80 | 2.60 to 2.85; 1.95 to 2.21 | 2.59 to 2.74; 2.30 to 2.52 | 1.62 to 1.82; **2.10 to 2.26** |
+
+Stations and destinations became cheaper, because they no longer hash what arrives. The bold rows pay for the second write. `end_rates.py` shows no change for `push`, `put`, `get`, `verify`, a restore's
+encoding, a gateway's publication or pushes of 1 kB.
+
+**The source misses the limit: it takes 0.15 to 0.8 s/GB more, typically 0.4.** An unlimited link from five cores carried 1.55 to 1.84 GB/s in thirteen of fifteen runs, and 1.92 and 2.19 in the others; before, it carried 1.42, 2.13 and 2.24.
+
+A profile of a source on tmpfs and five cores shows only 0.053 s/GB in the cipher and 0.04 in the further CRCs, and no difference in its total: 1.37 s/GB without a key and 1.29 with one, in one run on a busy machine. So the rest is
+not the cipher's instructions. I blamed the second job, which moved each chunk to another core, and moved the encryption into the job that reads. **That gained nothing measurable**: for random pushes the
+excess went from 0.38 to 0.85, to 0.37 to 0.50, and the link's rate stayed. It saves one wake-up for each chunk, so it stays. My next guess is that the link's threads now read lines that are dirty in another
+core complex, where they read clean ones. That is untested; `perf c2c` on the idle machine would tell.
+
+A gateway now reads all states of a shard's fragment in one request, and verifies its segments in 16 lanes. That change was not measured by itself, and is in both columns.
 
 ## Nonces
 
