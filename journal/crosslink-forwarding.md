@@ -144,4 +144,4 @@ Not measured: the fleet's waits on real processes, the antenna time that keeps t
 | 1. Repair on each hop | Keep a crosslink's datagrams for two round trips, and repeat those that its reports show as lost. Repeated datagrams arrive late, so check the reordering window and the delay samples. The goal is the bundle column above, less 6 points where a crosslink is the bottleneck. | `session/connection`, a new `relay/hop_repair` |
 | 2, 3 and 7. Sharing of crosslinks, several routes to one station, status | Done: see `crosslink-shares.md`, which replaces the routes, grants and rate limits above. | |
 | 4 to 6. Plans, ETAs and the planner | Done: see `plan-distribution.md` and `crosslink-routing.md`. | |
-| 8. Neighbors as caches for pulls | Needs bundles on a crosslink, which today carries none. | `roles/orbital/pull/`, a new neighbor client |
+| 8. Neighbors as caches for pulls | Done: see `neighbor-cache.md`. | |

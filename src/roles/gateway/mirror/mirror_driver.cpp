@@ -5,6 +5,7 @@
 #include "archive/files/retention_policies.h"
 #include "archive/status/status_text.h"
 #include "roles/common/command_log.h"
+#include "roles/gateway/standby/standby_rules.h"
 
 namespace obt {
 namespace {
@@ -175,7 +176,7 @@ void MirrorDriver::follow_receipts() {
     follow_receipt(get_pull_log_key_(node), node);
   }
   if (!supervisor_.is_coordinator()) return;
-  for (const char* log_key : {kDeletionLogKey, kCommandLogKey, kRetentionLogKey})
+  for (const char* log_key : {kDeletionLogKey, kCommandLogKey, kRetentionLogKey, kStandbyLogKey})
     follow_receipt(log_key, kNoNode);
 }
 
