@@ -41,7 +41,8 @@ docs/benchmarks.md has the table, from one run at a load average of 120 on 32 co
 
 - The role was cached by its record's number. An emptied and reattached store had the same number, so a gateway marked
   the new mirror as detached. The record's content is now compared, which also replaced a listing by two reads.
-- An exposure whose rename had succeeded before an error was found present, and committed without a sync.
+- An exposure whose rename had succeeded before an error was found present, and committed without a sync. The next pass
+  of a first copy, or of a backup, trusted such a file too.
 - After `accept`, a gateway that is not the owner drops its part of a lost file. After a promotion that part can be a
   custody copy for which a station has evicted its own, so it is kept.
 - A shard's checkpoint record is no cache: a pull fails without it.

@@ -88,8 +88,11 @@ void ArchiveFileCopy::omit_trusted_files(std::set<std::string>& keys) {
   });
   std::set<std::string> absent_keys = trusted_keys;
   copier_.try_job([&] { absent_keys = copier_.get_destination().find_absent_objects(trusted_keys); });
+  std::set<Path> synced_streams;
   for (const std::string& key : trusted_keys) {
     if (absent_keys.contains(key)) continue;
+    // A commit also follows an exposure that has failed after its rename.
+    if (synced_streams.insert(get_stream_key(key)).second) copier_.sync_exposure(key);
     keys.erase(key);
     record_result(key, std::nullopt);
   }
