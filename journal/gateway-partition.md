@@ -45,7 +45,7 @@ It first needed 41 GB, nearly all of it the simulator's own: filler pages for ea
 | Control MB of gateways | 50 | 157 | 3.1 | 7.8 |
 | Store operations, in millions | 0.75 | 3.0 | 4.0 | |
 
-The target is 1.2. A run has 16 s and 120 kB for each satellite, so these are mostly costs of start-up and of idle contacts, not of bytes. The two runs came before the change to
+The target is 1.2. A run has 16 s and 120 kB for each satellite, so these are mostly costs of start-up and of idle contacts, not of bytes. The two runs came before the changes to
 `PullLogLocator` below. The CPU times are from a busy machine, and a temporary counter in `GuardedStore` gave the store operations.
 
 What still grows with the fleet:
@@ -55,7 +55,10 @@ What still grows with the fleet:
 | 68 MB of reports | Each station reports to every gateway. | Report to two gateways, and query them. |
 | 21 MB of log notices | Each push's record goes to every gateway. | Intended; see above. |
 | 12 MB of surveys, and 7% of the CPU time | A satellite's first contact queries all ground nodes. | Query only the stations that may hold its data. |
-| A fifth of the store operations at 1,024 x 64 x 8 | A gateway with an empty pull log identifies every other log, to find a rename. That now takes one read for each log instead of a search for its end. | Markers like `log_nodes/` |
+| 80% of the store operations | A gateway with an empty pull log identifies every other log, to find a rename. | Markers like `log_nodes/` |
+
+Identifying a log by its first record did not lower that count at 4,096. The probable cause is that a log with only `final_tickets` named no node, so its result was never cached.
+With both corrected, these reads fell from 18,700 to 5,000 at 1,024 x 64 x 8. The largest case has not run since; without them, its store operations would be 0.8 times those of the smallest.
 
 ## Ownership by traffic
 

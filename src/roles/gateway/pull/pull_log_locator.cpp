@@ -18,11 +18,12 @@ std::uint64_t find_end_index(const RecordLog& log, std::uint64_t index) {
 
 NodeId find_record_node(const std::string& log_key, ByteView bytes) {
   const auto record = decode_record<PullRecord>(log_key, bytes);
-  return !record.tickets.empty()     ? record.tickets.back().request.orbital_node
-         : !record.outcomes.empty()  ? record.outcomes.back().request.orbital_node
-         : !record.data_sets.empty() ? record.data_sets.back().request.orbital_node
-         : !record.refusals.empty()  ? record.refusals.back().orbital_node
-                                     : kNoNode;
+  return !record.tickets.empty()         ? record.tickets.back().request.orbital_node
+         : !record.outcomes.empty()      ? record.outcomes.back().request.orbital_node
+         : !record.data_sets.empty()     ? record.data_sets.back().request.orbital_node
+         : !record.final_tickets.empty() ? record.final_tickets.back().request.orbital_node
+         : !record.refusals.empty()      ? record.refusals.back().orbital_node
+                                         : kNoNode;
 }
 
 }  // namespace
