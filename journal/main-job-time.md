@@ -101,3 +101,7 @@ With a store that keeps up (ec250933, one run), the job took **326 s against a l
 A push spent 19 s encoding, 138 s waiting for a pass, 60 s sending and 1 s waiting for its publication. The last file lost a pass to the tunnels' packet loss. No machine of ours had more than 17% of its cores busy.
 
 With a slower store, no file became visible. [store-overload.md](store-overload.md#parts-that-fail) has the causes, which also explain items 2 and 3 above.
+
+## With encryption, partitioned gateways and retried parts
+
+Question for separate machines: does the fleet of 48 x 12 x 12 now finish, and what does encryption cost each machine?
