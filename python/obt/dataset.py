@@ -273,7 +273,9 @@ class ShardDataset(torch.utils.data.IterableDataset):  # type: ignore[misc]
                     )
                 epoch, shard_index = divmod(epoch * len(plan.shards) + shard_index + 1, len(plan.shards))
                 sample_index = 0
-                self._positions[reader_index] = Position(epoch, shard_index)
+                # The position of a loader's last batch stays in its epoch, or set_epoch() would repeat that.
+                if not self._has_loader:
+                    self._positions[reader_index] = Position(epoch, shard_index)
 
     def _generate_batches(self, options: dict[str, Any]) -> Generator[Any, None, None]:
         self._set_reader_count(options["num_workers"] or 1)
@@ -295,8 +297,7 @@ class ShardDataset(torch.utils.data.IterableDataset):  # type: ignore[misc]
         try:
             for reader_index, position, batch in utilities.DataLoader(worker_copy, **options):
                 self._positions[reader_index] = Position(*position)
-                has_ended = self.epoch > first_epoch and not self._is_repeating
-                self._next_reader_index = 0 if has_ended else (reader_index + 1) % len(self._positions)
+                self._next_reader_index = (reader_index + 1) % len(self._positions)
                 yield batch
         finally:
             worker_copy._end_iteration()

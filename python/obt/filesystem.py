@@ -199,6 +199,9 @@ class ObtFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         if names[0] in ranks:
             return self._find_in_push([files[int(names[0])]], names[1:], is_listed)
         entries = [entry for file in files if (entry := self._find_in_push([file], names, is_listed))]
+        directories = [entry for entry in entries if isinstance(entry, Directory)]
+        if entries and len(directories) == len(entries):
+            return Directory({name: child for entry in directories for name, child in entry.children.items()})
         if len(entries) > 1 and names != [".metadata"]:
             raise ObtError(f"{len(entries)} ranks of the step have {'/'.join(names)}: put RANK/ before it")
         return entries[0] if entries else None

@@ -186,6 +186,22 @@ def test_saved_position_resumes_on_another_satellite_in_the_same_order(fleet, wo
 
 
 @requires_frameworks
+def test_epoch_is_not_repeated_after_a_save_at_its_last_partial_batch(fleet):
+    assert len(put_corpus(fleet, 2)) == 5
+    source = """
+        dataset = create_dataset()
+        *_, last_state = (dataset.state_dict() for _ in dataset.create_loader(batch_size=3))
+        dataset.load_state_dict(last_state)
+        batch_counts = []
+        for epoch in 0, 1:
+            dataset.set_epoch(epoch)
+            batch_counts.append(len(list(dataset.create_loader(batch_size=3))))
+        print(json.dumps(batch_counts))
+    """
+    assert read_result(start_reader(fleet, source)) == [0, 2]
+
+
+@requires_frameworks
 def test_misuse_is_an_error_that_names_its_cause(fleet):
     put_corpus(fleet, 4)
     source = """

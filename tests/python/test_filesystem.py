@@ -94,7 +94,7 @@ def test_frameworks_load_a_push_and_a_step_in_place(fleet):
         satellite.push("step", "whole", wait=True)
         for rank, names in enumerate([(".metadata", "__0_0.distcp"), ("__0_1.distcp",)]):
             contents = {name: pathlib.Path("step", name).read_bytes() for name in names}
-            contents["state"] = bytes([rank])
+            contents |= {"state": bytes([rank]), f"loader/{rank}": b""}
             push_files(f"rank-{rank}", contents, group="job", step=5, run_id="a", rank=rank, rank_count=2)
 
         with fsspec.open("obt://sat-01/whole/latest/model.pt") as file:
@@ -108,6 +108,7 @@ def test_frameworks_load_a_push_and_a_step_in_place(fleet):
         files = fsspec.filesystem("obt")
         expected_paths = [f"groups/job/5@a/{rank}/rank-{rank}/state" for rank in (0, 1)]
         assert files.glob("groups/*/*/*/*/state") == expected_paths
+        assert files.find("groups/job/5/loader") == [f"groups/job/5/loader/{rank}" for rank in (0, 1)]
         assert files.cat("groups/job/latest/1/state") == b"\\1"
         assert_raises(obt.ObtError, files.open, "groups/job/latest/state")
     """
