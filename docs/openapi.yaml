@@ -53,6 +53,7 @@ paths:
         - {name: rank, in: query, schema: {type: integer, default: 0}}
         - {name: rank_count, in: query, schema: {type: integer, default: 1}, description: Above 1 it excludes `keep_latest`.}
         - {name: history_id, in: query, schema: {type: string}, description: Steps are ordered only within one history.}
+        - {name: lineage, in: query, schema: {type: string}, description: "The ids of this run and of those that it continues, with commas."}
       requestBody: {$ref: "#/components/requestBodies/Content"}
       responses: &submission_responses
         "200": &transfer {$ref: "#/components/responses/Transfer"}
@@ -581,6 +582,7 @@ components:
         attempt: {type: integer, format: int64}
         run_id: {type: string}
         history_id: {type: string}
+        lineage: {type: string}
         rank_count: {type: integer}
         path: {type: string, description: It selects this run's step.}
         state: {type: string, enum: [complete, incomplete, conflict]}
@@ -589,7 +591,7 @@ components:
         conflicting_ranks: {type: array, items: {type: integer}}
     Transfer:
       properties:
-        group: {type: object, description: "Of a member, and of its pull by a path below groups/: `name`, `step`, `attempt`, `run_id`, `history_id`, `rank` and `rank_count`."}
+        group: {type: object, description: "Of a member, and of its pull by a path below groups/: `name`, `step`, `attempt`, `run_id`, `history_id`, `lineage`, `rank` and `rank_count`."}
         group_step: {$ref: "#/components/schemas/Step"}
         completed_step: {type: string, description: "Only in the event of the member that completes a step: that step's path."}
         id: {type: string}

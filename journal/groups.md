@@ -51,7 +51,20 @@ retention would delete each new checkpoint as an old one.
 | Order by the stream's sequence numbers | It covers only one satellite. |
 | Such a launch draws a history id, which restores inherit | Chosen. Retention keeps N steps of each history, and `latest` refuses to choose between two. |
 
-One case remains. A satellite can run several attempts without a contact, and deliver them after the job has moved. They then count as newer than the moved job's steps.
+## Lineage
+
+A satellite can run several attempts without a contact, and deliver them after the job has moved. They are then `latest`, and retention deleted every checkpoint of the
+moved job, including each new one.
+
+| Option | Verdict |
+|---|---|
+| Keep a step whose number exceeds that of `latest` | A job that rolls back would keep the abandoned steps, and a moved job that is behind would still lose its own. |
+| Keep what is published after `latest` | The moved job's newest step is deleted when the late attempt arrives. |
+| Raise the attempt only from a step that the archive has confirmed | Two runs then share an attempt, and the one with the lower number still loses its steps. |
+| The label names the parent run | A launch without a surviving step breaks the chain, and its ancestors stay forever. |
+| The label names the last nine runs, and retention follows those lists | Chosen. Each branch keeps N steps. A push without a list displaces every older run, as before. |
+
+`latest` is still the late attempt, so the moved job's next restart returns to it. Its own steps stay until the user deletes one of the two runs.
 
 ## Restoring on separate disks
 
@@ -60,4 +73,8 @@ satellite lacked. In the test with four satellites the survivors' newest files w
 each missing rank is pulled by one disk, and the process group copies the ranks: 1 pull. A planner without deduplication would avoid the copy, but only for DCP, and makes a DDP
 checkpoint four times as large on the downlink.
 
-The ranks agree through the key-value store of `torch.distributed`, since a wait for a contact exceeds any collective's timeout.
+A wait for a contact exceeds any collective's timeout. The ranks first agreed through the key-value store of `torch.distributed`, which shows no rank's death. Now the wait
+runs in a thread, and the ranks repeat a collective until it ends.
+
+A disk can have another rank's files from an earlier launch, under a path that the job saves to again. The first version omitted them only among the checkpoint's children. After two
+satellites swapped their ranks, each committed its old `model/__R_0.distcp` too, and a restore preferred the disk's own file: old weights, without an error. The rule now applies at any depth.

@@ -33,7 +33,7 @@ class GroupRank(NamedTuple):
     rank_count: int
 
     def format_options(self) -> list[str]:
-        label = self.label._asdict() | {"history_id": self.label.history_id or None}
+        label = {name: value for name, value in self.label._asdict().items() if value != ""}
         return format_options(group=self.group, rank=self.rank, rank_count=self.rank_count, **label)
 
 

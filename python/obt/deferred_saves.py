@@ -15,7 +15,7 @@ from .client import ObtError, print_message
 from .committer import log_failed_commit
 from .files import FileVersion, list_children, list_open_output_files
 from .history import parse_step_number
-from .ranks import Ranks, StoreRanks, has_job_crashed
+from .ranks import Ranks, StoreRanks, has_job_crashed, mark_handled_exception
 from .saves import Save
 
 # The name of a directory that is one checkpoint, such as step-500 or epoch=1-step=500.tmp.
@@ -25,11 +25,23 @@ _STEP_DIRECTORY_PATTERN = re.compile(
 )
 _EXIT_POLL_INTERVAL_S = 0.05
 
+_reported_names: set[str] = set()
+
 
 def _find_checkpoint_path(path: Path) -> Path:
     """step-5/model is a part of step-5."""
     is_part = parse_step_number(path.name) is None and _STEP_DIRECTORY_PATTERN.fullmatch(path.parent.name)
     return path.parent if is_part and not Path.cwd().is_relative_to(path.parent) else path
+
+
+def _report_omitted_files(path: Path, names: set[str]) -> None:
+    """Only the job knows whether they belong to the checkpoint. It names each one once."""
+    if new_names := sorted(names - _reported_names):
+        _reported_names.update(new_names)
+        print_message(
+            f"the archive lacks {', '.join(new_names)}, which the job wrote beside {path}; to include them, "
+            "write the whole checkpoint below one path, inside `with obt.checkpoint(path):`"
+        )
 
 
 class DeferredSave(Save):
@@ -47,6 +59,7 @@ class DeferredSave(Save):
         self._has_trained = False
         self._is_ended = threading.Event()
         self._siblings_before: dict[str, FileVersion] = {}
+        self._first_parent = self.path.parent
         self._has_common_parent = False
         self._descriptor: int | None = None
         # Python joins it before the exit handlers, and also in a worker of multiprocessing.
@@ -160,15 +173,21 @@ class DeferredSave(Save):
             if current_path != self.path.resolve() and current_path.exists():
                 self.path = current_path
         if self._child_names:
-            log_paths = list_open_output_files()
-            self._child_names |= {
-                name
-                for name, version in list_children(self.path).items()
-                if version != self._siblings_before.get(name)
-                and not name.startswith(".")
-                and (self.path / name).is_file()
-                and (self.path / name).resolve() not in log_paths
-            }
+            self._child_names |= self._list_new_files(self.path)
+        elif self._is_leader() and not self._has_common_parent and self.path.parent == self._first_parent:
+            _report_omitted_files(self.path, self._list_new_files(self.path.parent))
+
+    def _list_new_files(self, directory: Path) -> set[str]:
+        """Returns the names of the files that the job has written beside the first part, except logs."""
+        names = {
+            name
+            for name, version in list_children(directory).items()
+            if version != self._siblings_before.get(name)
+            and not name.startswith(".")
+            and (directory / name).is_file()
+        }
+        log_paths = list_open_output_files() if names else set()
+        return {name for name in names if (directory / name).resolve() not in log_paths}
 
     def _are_saved_files(self, unwritten_names: set[str]) -> bool:
         """The next save detaches a file beside the parts too late, or never."""
@@ -202,6 +221,7 @@ def begin_part(
     if not _has_optimizer_hook:
         sys.modules["torch.optim.optimizer"].register_optimizer_step_pre_hook(_handle_optimizer_step)
         _has_optimizer_hook = True
+    mark_handled_exception()
     save = saves.deferred_save
     if save:
         save.wait_until_written()  # Its writer may use the process group.

@@ -3,6 +3,7 @@
 import contextlib
 import filecmp
 import glob
+import itertools
 import os
 import shutil
 import stat
@@ -78,6 +79,31 @@ def list_children(directory: Path) -> Listing:
 def get_top_name(name: str) -> str:
     """Returns the first component of a listing's key."""
     return name.partition("/")[0]
+
+
+def _list_prefixes(name: str) -> list[str]:
+    """Returns ["a", "a/b"] for "a/b"."""
+    return list(itertools.accumulate(name.split("/"), "{}/{}".format))
+
+
+def select_own_paths(
+    present_names: Collection[str], own_names: Iterable[str], written_names: Iterable[str]
+) -> set[str] | None:
+    """Returns paths that cover present_names, except the files and directories that only other disks wrote.
+
+    own_names are this disk's part of written_names. Returns None if no present file has to be omitted.
+    """
+    foreign_paths = {prefix for name in written_names for prefix in _list_prefixes(name)}
+    foreign_paths.difference_update(*map(_list_prefixes, own_names))
+    stale_names = {name for name in present_names if not foreign_paths.isdisjoint(_list_prefixes(name))}
+    if not stale_names:
+        return None
+    stale_paths = {prefix for name in stale_names for prefix in _list_prefixes(name)}
+    return {
+        next(prefix for prefix in _list_prefixes(name) if prefix not in stale_paths)
+        for name in present_names
+        if name not in stale_names
+    }
 
 
 def find_written_files(before: Listing, after: Listing) -> Listing:

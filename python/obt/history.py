@@ -1,6 +1,7 @@
 """The files from which another process learns what the job has committed."""
 
 import dataclasses
+import itertools
 import json
 import os
 import re
@@ -17,6 +18,7 @@ _STEP_PATTERNS = (
     r"^(\d+)\b",
 )
 _MAXIMUM_STEP_DIGITS = 15
+_MAXIMUM_LINEAGE_BYTES = 128
 # The archive's newest complete step can be several behind this disk's.
 _RECORDED_CHECKPOINT_COUNT = 16
 
@@ -28,6 +30,18 @@ class StepLabel(NamedTuple):
     step: int
     run_id: str
     history_id: str
+    # The ids of this run and of the runs that it continues, with commas. Retention keeps other runs' steps.
+    lineage: str = ""
+
+    def extend_lineage(self, *labels: "StepLabel") -> "StepLabel":
+        """Returns this label for a run that continues the runs of `labels` too. It omits the oldest ids."""
+        lineages = [[label.run_id, *filter(None, label.lineage.split(","))] for label in (self, *labels)]
+        run_ids = [
+            run_id for depth in itertools.zip_longest(*lineages) for run_id in depth if run_id is not None
+        ]
+        prefixes = itertools.accumulate(dict.fromkeys(run_ids), "{},{}".format)
+        *_, lineage = (prefix for prefix in prefixes if len(prefix.encode()) <= _MAXIMUM_LINEAGE_BYTES)
+        return self._replace(lineage=lineage)
 
     def format_path(self, group: str) -> str:
         return f"groups/{group}/{self.step}@{self.run_id}"
@@ -66,11 +80,17 @@ def create_next_label(last_label: StepLabel | None, run_id: str, job_step: int |
     """The step's number is `job_step`, unless that is unknown or would not follow the run's last."""
     if last_label is None:
         # The archive may have any attempt of this group, so none of them must count as newer.
-        return StepLabel(0, 1 if job_step is None else job_step, run_id, history_id=uuid.uuid4().hex[:12])
+        return StepLabel(
+            0, 1 if job_step is None else job_step, run_id, uuid.uuid4().hex[:12], lineage=run_id
+        )
     is_same_run = last_label.run_id == run_id
     if job_step is None or (is_same_run and job_step <= last_label.step):
         job_step = last_label.step + 1
-    return StepLabel(last_label.attempt + (not is_same_run), job_step, run_id, last_label.history_id)
+    if is_same_run:
+        return last_label._replace(step=job_step)
+    return StepLabel(last_label.attempt + 1, job_step, run_id, last_label.history_id).extend_lineage(
+        last_label
+    )
 
 
 def _write_record(name: str, value: object) -> None:

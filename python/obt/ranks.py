@@ -8,6 +8,7 @@ import threading
 import time
 import uuid
 from collections.abc import Callable
+from concurrent import futures
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -16,7 +17,9 @@ from .client import ObtError
 Value = TypeVar("Value")
 
 _GLOO_TIMEOUT_S = 5
+_SAVED_ATTRIBUTE = "_obt_precedes_save"
 _MAXIMUM_POLL_INTERVAL_S = 0.05
+_STEP_POLL_INTERVAL_S = 0.5
 
 
 def get_distributed() -> Any:
@@ -36,8 +39,17 @@ def get_world_size() -> int:
 
 
 def has_job_crashed() -> bool:
-    """Whether an uncaught exception has ended the main thread."""
-    return hasattr(sys, "last_value") and not threading.main_thread().is_alive()
+    """Whether an uncaught exception has ended the main thread, and no save has followed that exception."""
+    error = getattr(sys, "last_value", None)
+    return (
+        error is not None and not hasattr(error, _SAVED_ATTRIBUTE) and not threading.main_thread().is_alive()
+    )
+
+
+def mark_handled_exception() -> None:
+    """A save in an `except` or `finally` block is not interrupted by the exception that the block handles."""
+    if error := sys.exception():
+        vars(error)[_SAVED_ATTRIBUTE] = True
 
 
 def _is_gloo_thread_runnable() -> bool:
@@ -102,6 +114,24 @@ class Ranks:
         """Every rank calls this after its last step."""
 
 
+class PollingRanks(Ranks):
+    """Repeats a collective while a step runs, so a step may exceed its timeout, and a dead rank fails it."""
+
+    def run_step(self, step: Callable[[], Value]) -> list[Value]:
+        outcome: futures.Future[Value] = futures.Future()
+
+        def store_outcome() -> None:
+            try:
+                outcome.set_result(step())
+            except BaseException as error:
+                outcome.set_exception(error)
+
+        threading.Thread(target=store_outcome, name="obt-step", daemon=True).start()
+        while not all(self.gather_values(bool(futures.wait([outcome], _STEP_POLL_INTERVAL_S).done))):
+            pass
+        return super().run_step(outcome.result)
+
+
 class StoreRanks(Ranks):
     """All ranks, through the key-value store of torch.distributed.
 
@@ -109,17 +139,17 @@ class StoreRanks(Ranks):
     """
 
     @staticmethod
-    def create(ranks: Ranks, has_timeout: bool = True) -> Ranks:
+    def create(ranks: Ranks) -> Ranks:
         """Runs one collective on `ranks`, which must be all ranks of the job or only this process."""
         if ranks.get_count() == 1:
             return Ranks(is_distributed=False)
-        return StoreRanks(f"obt/{ranks.gather_values(uuid.uuid4().hex)[0]}", has_timeout)
+        return StoreRanks(f"obt/{ranks.gather_values(uuid.uuid4().hex)[0]}")
 
-    def __init__(self, prefix: str, has_timeout: bool) -> None:
+    def __init__(self, prefix: str) -> None:
         super().__init__(is_distributed=True)
         self._store = get_distributed().distributed_c10d._get_default_store()
         self._prefix = prefix
-        self._timeout_s = self._store.timeout.total_seconds() if has_timeout else float("inf")
+        self._timeout_s = self._store.timeout.total_seconds()
         self._rank, self._count = get_global_rank(), get_world_size()
         self._round_count = 0
         self._has_failed = False

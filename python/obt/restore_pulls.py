@@ -31,7 +31,7 @@ def _format_rank_path(path: str, rank: int) -> str:
 def _describe_step(pull: Transfer) -> ArchivedStep:
     if not (member := pull.get("group")):
         return ArchivedStep(pull["name"], StepLabel(0, 0, "", ""), 1)
-    label = StepLabel(member["attempt"], member["step"], member["run_id"], member["history_id"])
+    label = StepLabel(*(member[name] for name in StepLabel._fields))
     return ArchivedStep(label.format_path(member["name"]), label, member["rank_count"])
 
 

@@ -1,6 +1,5 @@
 """Finds the checkpoint from which a job resumes."""
 
-import contextlib
 import fcntl
 import os
 import shutil
@@ -21,7 +20,7 @@ from .history import (
     write_newest_checkpoint,
 )
 from .part_exchange import broadcast_part
-from .ranks import Ranks, StoreRanks, get_global_rank
+from .ranks import PollingRanks, Ranks, get_global_rank
 from .restore_pulls import ArchivedStep, RestorePulls
 from .settings import get_settings
 
@@ -43,9 +42,7 @@ def restore() -> str | None:
     saves.finish_deferred_save(job_ranks)
     saves.wait_for_previous_save()
     if job_ranks.get_count() > 1:
-        # A wait for a contact exceeds any collective's timeout.
-        with contextlib.closing(StoreRanks.create(job_ranks, has_timeout=False)) as ranks:
-            newest = _Restore(ranks).select_checkpoint()
+        newest = _Restore(PollingRanks(is_distributed=True)).select_checkpoint()
     else:
         newest = _select_checkpoint_once()
     saves.restored_step = newest.label.format_path(get_settings().stream) if newest else str(None)
@@ -95,6 +92,8 @@ def _record_result(checkpoint: LocalCheckpoint) -> None:
         or last_label < checkpoint.label
     ):
         write_last_label(checkpoint.label)
+    else:
+        write_last_label(last_label.extend_lineage(checkpoint.label))
 
 
 class _Restore:
@@ -129,6 +128,8 @@ class _Restore:
         if not self._is_leader or newest is None or not _is_whole(newest):
             return False
         if self._settings.restore_from != OUTBOX:
+            if newest.label == _INITIAL_LABEL:  # An earlier launch may have had another --restore-from.
+                return False
             step = self._pulls.request_step(f"groups/{self._settings.stream}/latest")
             if step and (
                 step.label.history_id != newest.label.history_id or step.label[:2] > newest.label[:2]

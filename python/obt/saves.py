@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 from .client import ObtError, StrPath
 from .committer import GroupRank, log_failed_commit, start_commit, wait_for_commit
 from .disks import Disk, read_rank_state, select_members, split_by_disk
-from .files import Listing, detach_files, find_written_files, get_top_name, list_files, to_local_path
+from .files import Listing, detach_files, find_written_files, list_files, select_own_paths, to_local_path
 from .history import (
     LocalCheckpoint,
     create_next_label,
@@ -53,7 +53,7 @@ class Save:
         self._rank = get_global_rank()
         self._disks: list[Disk] = []
         self._files_before: Listing = {}
-        # The children of `path` that belong to the checkpoint. Empty: all.
+        # The paths below `path` that belong to the checkpoint. Empty: all.
         self._child_names: set[str] = set()
 
     def begin(self) -> None:
@@ -144,11 +144,10 @@ class Save:
                 write_newest_checkpoint(newest if is_whole and not self._child_names else None)
             return
         # An earlier run may have left another rank's files under a reused path.
-        foreign_names = {get_top_name(name) for rank in member_ranks for name in written_files[rank]}
-        foreign_names -= set(map(get_top_name, own_files))
-        present_names = set(map(get_top_name, self._list_files()))
-        if present_names & foreign_names:
-            self._child_names = present_names - foreign_names
+        written_names = [name for rank in member_ranks for name in written_files[rank]]
+        self._child_names = (
+            select_own_paths(self._list_files(), own_files, written_names) or self._child_names
+        )
         files = self._list_files()
         # begin() detaches a file before a save overwrites it, so a link is safe even if the name is reused.
         # That does not hold for a file that the job writes outside its saves.

@@ -10,8 +10,8 @@ namespace obt {
 namespace {
 
 constexpr std::array<std::string_view, 2> kBooleanNames = {"false", "true"};
-constexpr std::array<std::string_view, 7> kMemberParameterNames = {
-    "group", "step", "attempt", "run_id", "rank", "rank_count", "history_id"};
+constexpr std::array<std::string_view, 8> kMemberParameterNames = {
+    "group", "step", "attempt", "run_id", "rank", "rank_count", "history_id", "lineage"};
 
 }  // namespace
 
@@ -68,7 +68,8 @@ std::optional<GroupMember> parse_group_member(QueryParameters query) {
                      .run_id = get_parameter(query, "run_id"),
                      .rank = get_integer_parameter<std::uint32_t>(query, "rank", 0),
                      .rank_count = get_integer_parameter<std::uint32_t>(query, "rank_count", 1),
-                     .history_id = get_parameter(query, "history_id")};
+                     .history_id = get_parameter(query, "history_id"),
+                     .lineage = get_parameter(query, "lineage")};
   validate_group_member(member);
   return member;
 }
@@ -105,7 +106,8 @@ QueryParameters format_submission(const Submission& submission) {
                   {"run_id", member->run_id},
                   {"rank", std::to_string(member->rank)},
                   {"rank_count", std::to_string(member->rank_count)},
-                  {"history_id", member->history_id}});
+                  {"history_id", member->history_id},
+                  {"lineage", member->lineage}});
   }
   return query;
 }

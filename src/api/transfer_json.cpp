@@ -30,9 +30,14 @@ Json describe_state_counts(CatalogCounts counts) {
 }
 
 Json describe_group_member(const GroupMember& member) {
-  return {{"name", member.group},           {"step", member.step}, {"attempt", member.attempt},
-          {"run_id", member.run_id},        {"rank", member.rank}, {"rank_count", member.rank_count},
-          {"history_id", member.history_id}};
+  return {{"name", member.group},
+          {"step", member.step},
+          {"attempt", member.attempt},
+          {"run_id", member.run_id},
+          {"rank", member.rank},
+          {"rank_count", member.rank_count},
+          {"history_id", member.history_id},
+          {"lineage", member.lineage}};
 }
 
 JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup& get_node_name,

@@ -167,6 +167,44 @@ def test_dcp_save_that_a_signal_handler_or_an_exception_interrupts_is_not_commit
     assert fleet.list_archived_names() == ["on-signal", "step-3"]
 
 
+@pytest.mark.parametrize(
+    ("ending", "expected_status"),
+    [
+        ("sys.exit(143)", 143),
+        ("raise", 1),
+        pytest.param("os._exit(0)", 0, marks=pytest.mark.xfail(strict=True, reason="no exit handler runs")),
+    ],
+)
+def test_dcp_save_after_sigterm_is_committed(fleet, ending, expected_status):
+    source = f"""
+        import signal, torch, torch.distributed.checkpoint as dcp
+        def raise_error(*_):
+            raise RuntimeError("preempted")
+        signal.signal(signal.SIGTERM, raise_error)
+        try:
+            signal.raise_signal(signal.SIGTERM)
+        except RuntimeError:
+            dcp.save({{"weights": torch.ones(1)}}, checkpoint_id="step-1")
+            {ending}
+    """
+    fleet.start_script(source, python=FRAMEWORK_PYTHON).wait(expected_status)
+    assert fleet.list_archived_names() == ["step-1"]
+
+
+def test_file_beside_a_single_dcp_directory_is_named_once(fleet):
+    source = """
+        import torch, torch.distributed.checkpoint as dcp
+        for step in 1, 2:
+            dcp.save({"weights": torch.ones(1)}, checkpoint_id="last/model")
+            torch.save(step, "last/scheduler.pt")
+    """
+    output = fleet.start_script(source, python=FRAMEWORK_PYTHON).wait()
+    assert output.count("the archive lacks scheduler.pt") == 1
+    assert fleet.list_archived_names() == ["model"] * 2
+    if not list(fleet.list_archive()[-1].parent.rglob("scheduler.pt")):
+        pytest.xfail("only the job knows whether the file belongs to the checkpoint")
+
+
 def test_ranks_with_different_restores_commit_nothing(fleet):
     """The ranks have separate outboxes, and only that of rank 0 has a history."""
     source = """

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from job_support import hash_files
 from lab_support import wait_until
+from obt.history import create_next_label
 
 # Defines save(), which writes a directory through obt.checkpoint().
 SAVE = """
@@ -414,6 +415,34 @@ def test_job_that_returns_to_an_older_history_gets_the_newest_attempt(fleet, opt
     assert len({step["run_id"] for step in steps}) == 3
 
 
+def test_attempts_that_arrive_after_the_job_has_moved_do_not_displace_its_steps(fleet):
+    def run_job(name, *options, node="sat-01"):
+        fleet.start_script(f"{SAVE}{PRINT_RESTORED}        save({name!r})", *options, node=node).wait()
+
+    run_job("step-1")
+    fleet.list_archive()
+    fleet.run_command("sat-01", "inhibit")
+    for name in "step-2", "step-3":
+        run_job(name, "--restore-from=outbox")
+    run_job("step-50", node="sat-02")
+    fleet.list_archive("sat-02")
+    fleet.run_command("sat-01", "inhibit", "--cancel")
+    fleet.list_archive()
+
+    files = fleet.run_json("archive-1", "prune", "--keep", 1)["files"]
+    assert sorted(file["name"] for file in files) == ["step-1", "step-2"]
+    fleet.run_command("archive-1", "rm", "groups/run/3")
+    assert restore_weights(fleet, node="sat-03") == "step-50"
+
+
+def test_lineage_keeps_the_newest_run_ids_that_fit():
+    label = None
+    run_ids = [f"{index:012}" for index in range(20)]
+    for run_id in run_ids:
+        label = create_next_label(create_next_label(label, run_id, None), run_id, None)
+    assert label.lineage.split(",") == run_ids[:-10:-1]
+
+
 def test_each_save_of_a_run_has_a_higher_step(fleet):
     save_checkpoints(fleet, "epoch=1-step=20", "best", "step-21", "checkpoint-30", "40", "resnet50")
     fleet.list_archive()
@@ -507,6 +536,14 @@ def test_restart_with_the_same_source_keeps_the_progress(fleet, tmp_path, source
     assert restore_weights(fleet, option, node="sat-02") == ("None" if source == "none" else "step-7")
     save_checkpoints(fleet, "step-2", node="sat-02")
     assert restore_weights(fleet, option, node="sat-02") == "step-2"
+
+
+def test_job_without_a_checkpoint_follows_a_changed_source(fleet):
+    save_checkpoints(fleet, "step-1", "step-2")
+    fleet.list_archive()
+    for step in 1, 1, 2:
+        options = ("--stream=fork", f"--restore-from=groups/run/{step}")
+        assert restore_weights(fleet, *options, node="sat-02") == f"step-{step}"
 
 
 def test_restore_continues_the_pull_of_a_killed_launch(fleet):

@@ -138,6 +138,33 @@ def test_next_save_fails_if_a_rank_dies_during_the_previous_commit(fleet, tmp_pa
     wait_until(lambda: list_steps(fleet) == [(0, 1, [1])])
 
 
+def test_restore_fails_if_a_rank_dies_during_its_wait_for_a_contact(fleet, tmp_path):
+    script = tmp_path / "job.py"
+    script.write_text("import obt, torch\ntorch.distributed.init_process_group('gloo')\nobt.restore()\n")
+    fleet.run_command("sat-01", "inhibit")
+    ranks = start_job(fleet, ["sat-01", "sat-02"], script)
+    ranks[0].wait_for_output("needs a contact")
+    ranks[1].process.kill()
+    assert "in restore" in ranks[0].wait(expected_status=1)
+
+
+def test_satellites_that_swap_their_ranks_do_not_commit_each_others_former_files(fleet, tmp_path):
+    script = tmp_path / "job.py"
+    script.write_text(
+        "import obt, sys, torch, torch.distributed as dist, torch.distributed.checkpoint as dcp\n"
+        "dist.init_process_group('gloo')\n"
+        "state = {f'rank{rank}': torch.zeros(1) for rank in (0, 1)}\n"
+        "if path := obt.restore():\n"
+        "    dcp.load(state, checkpoint_id=f'{path}/model')\n"
+        "print('RESTORED', [int(value) for value in state.values()])\n"
+        "name = f'rank{dist.get_rank()}'\n"
+        "dcp.save({name: state[name] + 1}, checkpoint_id='step-1/model')\n"
+    )
+    for value, nodes in enumerate([["sat-01", "sat-02"], ["sat-02", "sat-01"], ["sat-02", "sat-01"]]):
+        for rank in start_job(fleet, nodes, script):
+            assert f"RESTORED {[value, value]}" in rank.wait()
+
+
 def test_tutorial_prints_what_it_shows(tmp_path):
     variables = {"PYTHONPATH": REPOSITORY / "python", "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": 1}
     check_script_output(extract_script(TUTORIAL), tmp_path, [FRAMEWORK_PYTHON.parent], **variables)

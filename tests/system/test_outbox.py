@@ -106,6 +106,15 @@ def test_commits_members_under_another_name_and_each_version_of_a_reused_name(cl
     assert read_archive(cluster) == expected
 
 
+def test_member_may_be_a_path_below_a_child(cluster, tmp_path, outbox):
+    for name in "a/b/1", "a/b/2", "a/b2", "a/c/1", "d/1", "e":
+        write_random_file(tmp_path / "last" / name)
+    commit_path(tmp_path / "last", outbox, "--member=a/b", "--member=d/1")
+    drain_outbox(cluster, outbox)
+    [(_, tree)] = read_archive(cluster)
+    assert sorted(map(str, tree)) == ["a", "a/b", "a/b/1", "a/b/2", "d", "d/1"]
+
+
 def test_overwritten_file_blocks_the_outbox_until_it_is_discarded(cluster, tmp_path, outbox):
     write_checkpoint(tmp_path / "step-1")
     tree = write_checkpoint(tmp_path / "step-2")
@@ -206,6 +215,7 @@ def test_bad_input_names_its_cause_and_commits_nothing(cluster, tmp_path, outbox
         ((tmp_path / "special", "--outbox", outbox), "pipe is neither"),
         ((source, "--outbox", outbox, "--name", "a/b"), "file name"),
         ((source, "--outbox", outbox, "--member", "absent"), "absent"),
+        ((source, "--outbox", outbox, "--member", "ranks/absent"), "ranks/absent"),
         ((source, "--outbox", outbox, "--member", "../special"), "not the name of a child"),
         ((tmp_path, "--outbox", outbox), "contains the outbox"),
         ((source, "--outbox", source / "outbox"), "contains the outbox"),

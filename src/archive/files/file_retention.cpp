@@ -2,6 +2,7 @@
 
 #include <climits>
 #include <deque>
+#include <ranges>
 #include <semaphore>
 
 #include "archive/status/status_text.h"
@@ -51,16 +52,43 @@ struct SurplusMember {
 using SurplusVisitor = std::function<bool(const GroupStep& step, std::span<const SurplusMember> members,
                                           std::uint64_t kept_count)>;
 
-// Visits the steps from the newest while `visitor` returns true. A complete step counts if should_count()
-// returns true, and tied runs count once. No member is surplus before one step counts.
-void visit_surplus_members(const PublishedFiles& files, const GroupRetention& group,
+// The ids of a run and of the runs that it continues. Only steps of one branch displace each other: a
+// satellite can deliver a higher attempt after the job has moved, and the moved job's run may be live.
+using Branch = std::set<std::string>;
+
+// Each run is in one branch, which is the first that continues it.
+std::vector<Branch> list_branches(const PublishedFiles& files, const GroupHistory& history) {
+  std::vector<Branch> branches;
+  std::map<std::string, std::size_t> branch_indices;  // By run id, also of runs that only a lineage names.
+  std::optional<std::size_t> default_index;           // Of the first run without a lineage.
+  files.visit_group_steps(history, std::nullopt, [&](const std::vector<GroupStep>& steps) {
+    for (const GroupStep& step : steps) {
+      const GroupMember& label = step.get_label();
+      const std::size_t index =
+          branch_indices.try_emplace(label.run_id, default_index.value_or(branches.size())).first->second;
+      if (index == branches.size()) branches.emplace_back();
+      branches[index].insert(label.run_id);
+      if (label.lineage.empty() && !default_index) default_index = index;
+      for (const auto run_id : std::views::split(label.lineage, ','))
+        branch_indices.try_emplace(std::string(run_id.begin(), run_id.end()), index);
+    }
+    return true;
+  });
+  return branches;
+}
+
+// Visits the steps of `branch` from the newest while `visitor` returns true. A complete step counts if
+// should_count() returns true, and tied runs count once. No member is surplus before one step counts.
+void visit_surplus_members(const PublishedFiles& files, const GroupRetention& group, const Branch& branch,
                            const std::function<bool(const GroupStep&)>& should_count,
                            const SurplusVisitor& visitor) {
   std::uint64_t kept_count = 0;
   // From the first step that counts. An unusable step expires by this count too, because its other members
   // may have expired under a rule that keeps fewer steps.
   std::uint64_t position_count = 0;
-  files.visit_group_steps(group.history, std::nullopt, [&](const std::vector<GroupStep>& steps) {
+  files.visit_group_steps(group.history, std::nullopt, [&](std::vector<GroupStep> steps) {
+    std::erase_if(steps, [&](const GroupStep& step) { return !branch.contains(step.get_label().run_id); });
+    if (steps.empty()) return true;
     bool has_kept_step = false;
     for (const GroupStep& step : steps) {
       const bool is_complete = step.get_state() == StepState::kComplete;
@@ -137,7 +165,10 @@ class RetentionScan {
   void run_task(const RetentionTask& task) {
     if (has_failed_) return;
     try {
-      if (task.group) return run_group_task(task);
+      if (task.group) {
+        for (const Branch& branch : list_branches(files_, task.group->history)) prune_branch(task, branch);
+        return;
+      }
       std::uint64_t kept_count = task.rule.kept_count;
       bool has_expired_file = false;
       visit_surplus_files(files_, task, [&](const TransferStatus& file, std::uint64_t newer_count) {
@@ -153,11 +184,11 @@ class RetentionScan {
     }
   }
 
-  void run_group_task(const RetentionTask& task) {
+  void prune_branch(const RetentionTask& task, const Branch& branch) {
     std::uint64_t first_kept_count = 0;  // Before the newest member that expires.
     std::uint64_t required_count = 0;
     visit_surplus_members(
-        files_, *task.group, count_any_step,
+        files_, *task.group, branch, count_any_step,
         [&](const GroupStep& step, std::span<const SurplusMember> members, std::uint64_t kept_count) {
           for (const SurplusMember& member : select_deletable_members(step, members)) {
             if (first_kept_count == 0) first_kept_count = kept_count;
@@ -168,7 +199,7 @@ class RetentionScan {
     if (first_kept_count == 0) return;
     // If a second step stays anyway, neither has to be hashed.
     first_kept_count = std::min<std::uint64_t>(first_kept_count, 2);
-    select_expired_members(task, {first_kept_count}, std::max(required_count, first_kept_count));
+    select_expired_members(task, branch, {first_kept_count}, std::max(required_count, first_kept_count));
   }
 
   // A restore needs every rank. A conflict must not seem to be resolved by the deletion of one of its files.
@@ -187,7 +218,8 @@ class RetentionScan {
     return deletable_members;
   }
 
-  void select_expired_members(const RetentionTask& task, KeptFiles kept_files, std::uint64_t required_count) {
+  void select_expired_members(const RetentionTask& task, const Branch& branch, KeptFiles kept_files,
+                              std::uint64_t required_count) {
     ExpiredFiles expired{&task};
     const auto should_count = [&](const GroupStep& step) {
       if (expired.kept_steps.size() >= required_count) return false;
@@ -205,7 +237,7 @@ class RetentionScan {
         submit_existing_files({&task, {}, std::exchange(expired.files, {}), expired.kept_steps});
       return true;
     };
-    visit_surplus_members(files_, *task.group, should_count, expire_members);
+    visit_surplus_members(files_, *task.group, branch, should_count, expire_members);
     submit_existing_files(std::move(expired));
   }
 
@@ -473,11 +505,13 @@ std::optional<Duration> find_next_expiry_delay(const PublishedFiles& files, cons
     shortest_delay = std::min(delay, shortest_delay.value_or(delay));
   };
   if (task.group) {
-    visit_surplus_members(files, *task.group, count_any_step,
-                          [&](const GroupStep&, std::span<const SurplusMember> members, std::uint64_t) {
-                            for (const SurplusMember& member : members) add_file(*member.file, member.rule);
-                            return true;
-                          });
+    for (const Branch& branch : list_branches(files, task.group->history)) {
+      visit_surplus_members(files, *task.group, branch, count_any_step,
+                            [&](const GroupStep&, std::span<const SurplusMember> members, std::uint64_t) {
+                              for (const SurplusMember& member : members) add_file(*member.file, member.rule);
+                              return true;
+                            });
+    }
   } else if (task.rule.published_before) {
     visit_surplus_files(files, task, [&](const TransferStatus& file, std::uint64_t) {
       add_file(file, task.rule);

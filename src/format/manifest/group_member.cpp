@@ -36,6 +36,7 @@ void validate_group_member(const GroupMember& member) {
   validate_group_name(member.group);
   validate_member_label("run_id", member.run_id);
   validate_member_label("history_id", member.history_id);
+  validate_member_label("lineage", member.lineage);
   if (std::max(member.step, member.attempt) > kMaximumStepNumber) {
     throw Error(ErrorCode::kInvalidArgument, "step={} and attempt={} must not exceed {}", member.step,
                 member.attempt, kMaximumStepNumber);

@@ -20,10 +20,13 @@ struct GroupMember {
   std::uint32_t rank_count = 1;
   // A launch that cannot know the group's highest attempt starts a history. Steps of two have no order.
   std::string history_id;
+  // The ids of this run and of the runs that it continues, with commas. Retention deletes no other run's step
+  // in favor of this one. Empty: it continues every run with older steps.
+  std::string lineage;
   Bytes unknown_fields;
 
   bool operator==(const GroupMember&) const = default;
-  OBT_FIELDS(group, step, attempt, run_id, rank, rank_count, history_id)
+  OBT_FIELDS(group, step, attempt, run_id, rank, rank_count, history_id, lineage)
 };
 
 // Such a push must not be superseded, because each rank's node would drop other steps.

@@ -1,6 +1,7 @@
 #include "programs/cli/outbox/commit.h"
 
 #include <regex>
+#include <set>
 
 #include "base/platform/system_random.h"
 #include "format/content/tar_packer.h"
@@ -10,6 +11,31 @@
 
 namespace obt {
 namespace {
+
+// The entries at and below `members`, and the directories that lead to them. Without members, all entries.
+std::vector<TarEntry> list_member_entries(FileSystem& file_system, const Path& root,
+                                          const std::vector<std::string>& members) {
+  if (members.empty()) return TarPacker(file_system, root).get_entries();
+  std::set<std::string> child_names;
+  std::set<Path> parents;
+  for (const Path member : members) {
+    if (!file_system.get_status(root / member))
+      throw Error(ErrorCode::kInvalidArgument, "member {} does not exist", (root / member).string());
+    child_names.insert(*member.begin());
+    for (Path parent = member.parent_path(); !parent.empty(); parent = parent.parent_path())
+      parents.insert(parent);
+  }
+  std::vector<TarEntry> entries =
+      TarPacker(file_system, root, CacheMode::kBuffered, {child_names.begin(), child_names.end()})
+          .get_entries();
+  std::erase_if(entries, [&](const TarEntry& entry) {
+    for (Path path = entry.path; !path.empty(); path = path.parent_path()) {
+      if (std::ranges::binary_search(members, path.native())) return false;
+    }
+    return !parents.contains(entry.path);
+  });
+  return entries;
+}
 
 // The entries of the source, starting with its root, whose path is empty.
 std::vector<TarEntry> list_source(FileSystem& file_system, const CommitRequest& request) {
@@ -23,8 +49,7 @@ std::vector<TarEntry> list_source(FileSystem& file_system, const CommitRequest& 
       throw Error(ErrorCode::kInvalidArgument, "{} is no directory, so it has no members", path.string());
     return {{"", false, status->size_bytes, status->modification_stamp, status->is_executable}};
   }
-  std::vector<TarEntry> entries =
-      TarPacker(file_system, path, CacheMode::kBuffered, request.member_names).get_entries();
+  std::vector<TarEntry> entries = list_member_entries(file_system, path, request.member_names);
   entries.insert(entries.begin(), {.is_directory = true});
   return entries;
 }
@@ -58,8 +83,10 @@ void normalize_request(CommitRequest& request) {
   std::vector<std::string>& members = request.member_names;
   for (std::string& member : members) {
     if (member.ends_with('/')) member.pop_back();
-    if (member.empty() || member == "." || member == ".." || member.find('/') != member.npos)
-      throw Error(ErrorCode::kInvalidArgument, "member \"{}\" is not the name of a child", member);
+    const std::string text = '/' + member + '/';
+    if (text.find("//") != text.npos || text.find("/./") != text.npos || text.find("/../") != text.npos)
+      throw Error(ErrorCode::kInvalidArgument,
+                  "member \"{}\" is not the name of a child, or a path below one", member);
   }
   std::ranges::sort(members);
   members.erase(std::ranges::unique(members).begin(), members.end());

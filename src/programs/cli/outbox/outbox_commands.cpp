@@ -136,7 +136,7 @@ void register_commit_command(Command root) {
       .set_value_name("DIRECTORY")
       .set_required();
   command.add_option("--name", &options.request.name, "The name in the archive (default: that of the path)");
-  command.add_option("--member", &options.request.member_names, "Commit only these children of the directory")
+  command.add_option("--member", &options.request.member_names, "Commit only these paths below the directory")
       .set_value_name("NAME");
   command.add_flag("--copy", &options.should_copy, "Copy the files, because the job will overwrite them");
   command.add_flag("--link", &options.should_link, "Link the files even if the name seems to be reused");
