@@ -78,3 +78,5 @@ runs in a thread, and the ranks repeat a collective until it ends.
 
 A disk can have another rank's files from an earlier launch, under a path that the job saves to again. The first version omitted them only among the checkpoint's children. After two
 satellites swapped their ranks, each committed its old `model/__R_0.distcp` too, and a restore preferred the disk's own file: old weights, without an error. The rule now applies at any depth.
+It cannot cover a file that the job writes just before the save: to the hook, a disk's old copy looks like that rank's own file of the same name. A record of the
+versions that earlier launches saw would tell most cases apart, but a disk that misses a launch could then make both disks omit the file. It was not built.

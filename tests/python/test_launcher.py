@@ -538,6 +538,16 @@ def test_restart_with_the_same_source_keeps_the_progress(fleet, tmp_path, source
     assert restore_weights(fleet, option, node="sat-02") == "step-2"
 
 
+def test_new_job_ignores_and_keeps_the_steps_of_its_group(fleet):
+    save_checkpoints(fleet, "step-1")
+    fleet.list_archive()
+    assert restore_weights(fleet, "--restore-from=none", node="sat-02") == "None"
+    save_checkpoints(fleet, "step-2", node="sat-02")
+    fleet.list_archive("sat-02")
+    assert fleet.run_json("archive-1", "prune", "--keep", 1)["files"] == []
+    assert restore_weights(fleet, "--restore-from=outbox", node="sat-02") == "step-2"
+
+
 def test_job_without_a_checkpoint_follows_a_changed_source(fleet):
     save_checkpoints(fleet, "step-1", "step-2")
     fleet.list_archive()

@@ -165,6 +165,25 @@ def test_satellites_that_swap_their_ranks_do_not_commit_each_others_former_files
             assert f"RESTORED {[value, value]}" in rank.wait()
 
 
+@pytest.mark.xfail(strict=True, reason="a file that precedes the save may be this rank's own")
+def test_former_file_of_another_rank_is_not_restored_if_it_is_written_before_the_save(fleet, tmp_path):
+    script = tmp_path / "job.py"
+    script.write_text(
+        "import obt, os, pathlib, sys, torch.distributed as dist\n"
+        "dist.init_process_group('gloo')\n"
+        "if path := obt.restore():\n"
+        "    print('RESTORED', pathlib.Path(path, 'extra').read_text())\n"
+        "os.makedirs('last', exist_ok=True)\n"
+        "if dist.get_rank() == 0:\n"
+        "    pathlib.Path('last/extra').write_text(sys.argv[1])\n"
+        "with obt.checkpoint('last'):\n"
+        "    pathlib.Path(f'last/rank{dist.get_rank()}').write_text(sys.argv[1])\n"
+    )
+    for index, nodes in enumerate([["sat-01", "sat-02"], ["sat-02", "sat-01"], ["sat-02", "sat-01"]]):
+        outputs = [rank.wait() for rank in start_job(fleet, nodes, script, index)]
+    assert all("RESTORED 1" in output for output in outputs)
+
+
 def test_tutorial_prints_what_it_shows(tmp_path):
     variables = {"PYTHONPATH": REPOSITORY / "python", "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": 1}
     check_script_output(extract_script(TUTORIAL), tmp_path, [FRAMEWORK_PYTHON.parent], **variables)

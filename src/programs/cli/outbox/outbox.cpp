@@ -220,9 +220,11 @@ void CheckpointOutbox::replace_links(const Path& path, const Path& copy_path) {
   const auto source = file_system_.open_file(path, OpenMode::kRead, CacheMode::kBuffered);
   const auto copy = file_system_.open_file(copy_path, OpenMode::kCreateExclusive, CacheMode::kBuffered);
   const Buffer buffer = Buffer::allocate(kMebibyte);
-  for (std::uint64_t offset = 0; const std::size_t size = source->read_at(offset, buffer.get_view());
-       offset += size)
+  std::uint64_t offset = 0;
+  while (const std::size_t size = source->read_at(offset, buffer.get_view())) {
     copy->write_at(offset, buffer.get_view().first(size));
+    offset += size;
+  }
   copy->sync_data();
   file_system_.rename_path(copy_path, path, RenameMode::kReplace);
   // The job may overwrite the old file now, so a power loss must not bring its link back.
