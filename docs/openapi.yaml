@@ -509,6 +509,24 @@ paths:
       responses:
         "200": {description: "`counts`, `deleted_count` (of the visible transfers), `is_token_restricted`, `problems`, `nodes`, `passes` and `warning` (null unless an archive node did not reply)", content: {application/json: {}}}
         default: *error
+  /v1/risks:
+    get:
+      summary: For each stream and group of each orbital node, the newest checkpoint on the ground and the bytes with one copy.
+      parameters:
+        - {name: node, in: query, schema: {type: string}, description: Only this orbital node.}
+        - {name: search, in: query, schema: {type: string}, description: "Part of a node's, stream's, group's or checkpoint's name."}
+        - {name: order, in: query, schema: {type: string, enum: [risk, age, bytes], default: risk}, description: The worst row is first.}
+        - {name: limit, in: query, schema: {type: integer, default: 100}, description: 0 for all.}
+        - {name: offset, in: query, schema: {type: integer, default: 0}}
+      responses:
+        "200":
+          description: >
+            `time`, `row_count` (of all pages), `warning`, `is_token_restricted` and `rows`. A row has `node`, `stream` or `group`,
+            `checkpoint` (`name`, `id`, `size_bytes`, `submit_time`, `age_s`), `is_checkpoint_known`, `lacks_checkpoint` (it has data,
+            but no checkpoint), `exposure_s` (the time whose work may exist only in orbit), `pending_count`, `single_copy_bytes`,
+            `unknown_bytes` (whose copies are unknown), `report_time` and `report_age_s`. An unknown number is null.
+          content: {application/json: {}}
+        default: *error
   /v1/passes:
     get:
       summary: Recorded passes. An archive node lists the fleet's.

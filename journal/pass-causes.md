@@ -48,3 +48,13 @@ for hours after it stopped being true.
 Problems used to come from a scan of all pending transfers and a rebuilt timeline, on every page of `/v1/status`. The catalog now
 indexes the few transfers that need attention. With 1,000 and 50,000 queued pulls, `/v1/status?limit=1` took 0.7 and 10.4 ms before, and takes
 0.4 and 0.5 ms (medians of 41 requests, one run each on a busy machine).
+
+## Slow links
+
+An uplink of 0.1 Mbit/s raised `degraded_pass` 3 to 25 s into a healthy pass. The first guess was to judge open passes later, but no fixed
+time fits every rate: payload counts in whole segments, a segment of 16 KiB takes 1.3 s at that rate, and the sender counts it a round trip
+later. At 0.03 Mbit/s even closed passes of 40 s read `low_rate`. The tolerance now also has 64 KiB, the largest segment, which is nothing
+at ordinary rates. In 64 simulated healthy passes (0.1 and 0.03 Mbit/s, both protocols, 0 and 5% loss, 30 and 300 ms, 1 and 4 pulls, 2 seeds),
+alarms fell from 46 to 0. An open pass that is too short to exceed that tolerance does not end a streak of failures either.
+
+Not changed: with `ltp` and a busy downlink of 50 Mbit/s, reports fill an uplink of 0.1 Mbit/s, and no pull advances. That pass is `low_rate`.

@@ -9,6 +9,7 @@ namespace {
 void register_commands(Command root) {
   register_submit_commands(root);
   register_status_commands(root);
+  register_risk_command(root);
   register_passes_command(root);
   register_doctor_command(root);
   register_control_commands(root);

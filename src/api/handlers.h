@@ -4,6 +4,7 @@
 #include "api/http_server.h"
 #include "api/overview.h"
 #include "api/parameters.h"
+#include "api/risk_table.h"
 #include "api/transfer_json.h"
 #include "api/upload_permit.h"
 #include "archive/files/file_retention.h"
@@ -133,6 +134,10 @@ HttpResponse remove_standby(const ApiCall& call);
 HttpResponse list_retention_policies(const ApiCall& call);
 HttpResponse set_retention_policy(const ApiCall& call);
 HttpResponse remove_retention_policy(const ApiCall& call);
+
+// risk_handler.cpp
+RiskTable collect_risk_table(const ApiCall& call);
+HttpResponse list_risks(const ApiCall& call);
 
 // monitoring_handlers.cpp
 FleetView collect_fleet_view(const ApiCall& call);

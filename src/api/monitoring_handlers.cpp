@@ -1,4 +1,5 @@
 // Requests of monitoring systems and of the dashboard.
+#include <future>
 #include <ranges>
 
 #include "api/fleet_queries.h"
@@ -7,7 +8,6 @@
 #include "api/prometheus_metrics.h"
 #include "api/upload_queue.h"
 #include "api/web_pages.h"
-#include "archive/files/vanished_file_monitor.h"
 
 namespace obt {
 namespace {
@@ -28,20 +28,6 @@ std::map<NodeId, StationPassCounts> count_station_passes(const ApiCall& call, Wa
       [now](Engine& engine, const auto& callback) {
         callback(engine.get_pass_history().count_recent_passes(now - 24h));
       });
-}
-
-// Monitoring must work while the catalog's disk fails, which is a listed problem.
-std::vector<TransferStatus> list_newest_pushes(const ApiCall& call, const Overview& overview) {
-  const bool may_have_vanished =
-      call.node.get_self().role == Role::kArchive && overview.snapshot.store_error.empty() &&
-      std::ranges::any_of(overview.problems.get_groups(),
-                          [](const ProblemGroup& group) { return group.kind == kNewestFileVanished.name; });
-  try {
-    return may_have_vanished ? call.get_published_files().list_newest_stored_pushes()
-                             : call.node.get_catalog().list_newest_pushes();
-  } catch (const Error&) {
-    return {};
-  }
 }
 
 // From `node` and `search`.
@@ -113,13 +99,18 @@ HttpResponse check_health(const ApiCall& call) {
 
 // An API serves TLS if its network is not trusted. Only a token for all streams then sees their names.
 HttpResponse show_metrics(const ApiCall& call) {
+  // Each query waits 5 s for a gateway that hangs, and a scrape usually has a timeout of 10 s.
+  auto future_risks = std::async(std::launch::async, collect_risk_table, std::cref(call));
   Overview overview = collect_fleet_overview(call);
-  if (call.node.get_self().serves_tls() && (call.token.name.empty() || call.token.is_restricted()))
+  RiskTable risks = future_risks.get();
+  if (call.node.get_self().serves_tls() && (call.token.name.empty() || call.token.is_restricted())) {
     overview.problems.erase_details();
-  return {.content_type = "text/plain; version=0.0.4",
-          .body = format_prometheus_metrics(
-              overview, query_passes(call, {.since = overview.snapshot.time - kRecentPassDuration}),
-              list_newest_pushes(call, overview))};
+    for (RiskRow& row : risks.rows) row.stream = row.group = "";
+  }
+  return {
+      .content_type = "text/plain; version=0.0.4",
+      .body = format_prometheus_metrics(
+          overview, query_passes(call, {.since = overview.snapshot.time - kRecentPassDuration}), risks.rows)};
 }
 
 HttpResponse show_dashboard(const ApiCall&) {
@@ -138,20 +129,17 @@ HttpResponse show_overview(const ApiCall& call) {
   const PassQuery query{.participants = parse_participants(call),
                         .since = snapshot.time - kRecentPassDuration,
                         .limit = kTimelinePassCount};
-  std::vector<TransferStatus> newest_pushes = list_newest_pushes(call, overview);
-  call.erase_uncovered_transfers(newest_pushes);
-  return make_json_response(
-      {{"node", self.name},
-       {"role", to_string(self.role)},
-       {"time", snapshot.time},
-       {"counts", describe_state_counts(overview.counts)},
-       {"deleted_count", overview.counts.deleted_count},
-       {"warning", overview.warning.empty() ? Json() : Json(overview.warning)},
-       {"is_token_restricted", call.token.is_restricted()},
-       {"single_copy_bytes", overview.single_copy_bytes},
-       {"problems", describe_problems(overview.problems, overview.get_node_name)},
-       {"nodes", describe_nodes(overview, newest_pushes, count_station_passes(call, snapshot.time))},
-       {"passes", describe_timeline(overview, query, query_passes(call, query))}});
+  return make_json_response({{"node", self.name},
+                             {"role", to_string(self.role)},
+                             {"time", snapshot.time},
+                             {"counts", describe_state_counts(overview.counts)},
+                             {"deleted_count", overview.counts.deleted_count},
+                             {"warning", overview.warning.empty() ? Json() : Json(overview.warning)},
+                             {"is_token_restricted", call.token.is_restricted()},
+                             {"single_copy_bytes", overview.single_copy_bytes},
+                             {"problems", describe_problems(overview.problems, overview.get_node_name)},
+                             {"nodes", describe_nodes(overview, count_station_passes(call, snapshot.time))},
+                             {"passes", describe_timeline(overview, query, query_passes(call, query))}});
 }
 
 HttpResponse list_passes(const ApiCall& call) {

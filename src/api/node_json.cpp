@@ -66,20 +66,11 @@ Json describe_node_states(const FleetView& fleet) {
   return nodes;
 }
 
-Json describe_nodes(const FleetView& fleet, std::span<const TransferStatus> newest_pushes,
-                    std::map<NodeId, StationPassCounts> pass_counts) {
-  std::map<std::string, Json> pushes;  // By name, which a replacement node keeps.
-  for (const TransferStatus& push : newest_pushes) {
-    pushes[push.node_name] = {{"id", push.id},
-                              {"stream", push.stream},
-                              {"name", push.name},
-                              {"submit_time", get_creation_time(push.id)}};
-  }
+Json describe_nodes(const FleetView& fleet, std::map<NodeId, StationPassCounts> pass_counts) {
   Json nodes = Json::array();
   for (const auto& [node, summary] : list_nodes(fleet)) {
     Json& document = nodes.emplace_back(describe_node_state(fleet, node, summary));
     if (summary != nullptr) document.update(describe_usage(*summary));
-    if (fleet.roles.at(node) == Role::kOrbital) document["newest_push"] = pushes[fleet.get_node_name(node)];
     if (fleet.roles.at(node) != Role::kStation) continue;
     document["recent_pass_count"] = pass_counts[node].pass_count;
     document["missed_pass_count"] = pass_counts[node].missed_count;

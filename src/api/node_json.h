@@ -6,7 +6,7 @@
 namespace obt {
 
 Json describe_node_states(const FleetView& fleet);  // With their versions, keys and plans.
-Json describe_nodes(const FleetView& fleet, std::span<const TransferStatus> newest_pushes,
+Json describe_nodes(const FleetView& fleet,
                     std::map<NodeId, StationPassCounts> pass_counts);  // With storage too.
 
 }  // namespace obt

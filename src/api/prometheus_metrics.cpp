@@ -64,6 +64,24 @@ void add_problem_metrics(MetricSet& metrics, const Overview& overview) {
   }
 }
 
+// Rows whose names are hidden have equal labels, and yield the highest age and the sum of the bytes.
+void add_risk_metrics(MetricSet& metrics, std::span<const RiskRow> rows, WallTime now) {
+  std::map<prometheus::Labels, double> ages;
+  std::map<prometheus::Labels, double> sizes;
+  for (const RiskRow& row : rows) {
+    if (row.node.is_out_of_service && row.pending_count == 0) continue;
+    const prometheus::Labels labels{{"node", row.node.name}, {"stream", row.stream}, {"group", row.group}};
+    if (row.checkpoint) ages[labels] = std::max(ages[labels], to_seconds(now - row.checkpoint->time));
+    if (row.lacks_checkpoint()) ages[labels] = std::numeric_limits<double>::infinity();
+    if (row.node.is_pending_known || row.pending_count > 0)
+      sizes[labels] += row.single_copy_bytes + row.unknown_bytes;
+  }
+  for (const auto& [labels, age] : ages)
+    metrics.add_gauge("checkpoint_age_seconds", "Age of the newest checkpoint on the ground.", age, labels);
+  for (const auto& [labels, size_bytes] : sizes)
+    metrics.add_gauge("at_risk_bytes", "Pushed bytes without a known second copy.", size_bytes, labels);
+}
+
 void add_pass_metrics(MetricSet& metrics, std::span<const PassRecord> passes,
                       const NodeNameLookup& get_node_name) {
   std::map<std::pair<NodeId, PassCause>, std::pair<std::uint64_t, std::uint64_t>> totals;
@@ -90,6 +108,8 @@ void add_node_metrics(MetricSet& metrics, const NodeSummary& node, const Overvie
                      {"version", node.version},
                      {"key_id", node.version.empty() ? "" : format_hex(node.key_id)},
                      {"plan_version", std::to_string(node.plan_version)}});
+  metrics.add_gauge("report_age_seconds", "Time since the node's last report.",
+                    std::max(0.0, to_seconds(overview.snapshot.time - node.update_time)), labels);
   if (node.clock_offset)
     metrics.add_gauge("clock_offset_seconds", "Ahead of this node's clock.", to_seconds(*node.clock_offset),
                       labels);
@@ -161,7 +181,7 @@ void add_rejection_metrics(MetricSet& metrics, const RejectedPacketCounts& count
 }  // namespace
 
 std::string format_prometheus_metrics(const Overview& overview, std::span<const PassRecord> recent_passes,
-                                      std::span<const TransferStatus> newest_pushes) {
+                                      std::span<const RiskRow> risks) {
   const NodeSnapshot& snapshot = overview.snapshot;
   const NodeNameLookup& get_node_name = overview.get_node_name;
   MetricSet metrics;
@@ -171,10 +191,7 @@ std::string format_prometheus_metrics(const Overview& overview, std::span<const 
     add_node_metrics(metrics, node, overview);
     add_storage_metrics(metrics, node, get_node_name(node.node));
   }
-  for (const TransferStatus& push : newest_pushes) {
-    metrics.add_gauge("newest_push_age_seconds", "Time since the submission of the newest visible push.",
-                      to_seconds(snapshot.time - get_creation_time(push.id)), {{"node", push.node_name}});
-  }
+  add_risk_metrics(metrics, risks, snapshot.time);
   add_pass_metrics(metrics, recent_passes, get_node_name);
   metrics.add_gauge("plan_remaining_seconds", "Time until the last planned contact ends.",
                     to_seconds(overview.plan_remaining));

@@ -2,10 +2,11 @@
 #pragma once
 
 #include "api/overview.h"
+#include "api/risk_table.h"
 
 namespace obt {
 
 std::string format_prometheus_metrics(const Overview& overview, std::span<const PassRecord> recent_passes,
-                                      std::span<const TransferStatus> newest_pushes);
+                                      std::span<const RiskRow> risks);
 
 }  // namespace obt

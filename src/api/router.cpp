@@ -25,6 +25,7 @@ const Route kRoutes[] = {
     {"GET", "/openapi.yaml", show_openapi_description},
     {"GET", "/v1/overview", show_overview, {"node", "search"}},
     {"GET", "/v1/passes", list_passes, {"node", "search", "within", "order", "limit", "pass"}},
+    {"GET", "/v1/risks", list_risks, {"node", "search", "order", "limit", "offset"}},
     {"GET", "/v1/links", list_links},
     {"POST", "/v1/pushes", push_file, list_push_parameters()},
     {"POST", "/v1/pulls", pull_shard, list_submission_parameters({"node", "prefix", "prefetch"})},

@@ -29,6 +29,22 @@ std::optional<Pass> find_next_pass(const NodeSnapshot& snapshot, NodeId orbital_
   return std::nullopt;
 }
 
+// `pass` is the current or the next one of the transfer's orbital node.
+std::optional<WallTime> compute_current_eta(const TransferStatus& status, const std::optional<Pass>& pass,
+                                            const FleetView& fleet) {
+  constexpr Duration kContactAcquisitionTime = 15s;  // Until the node's first report has arrived.
+  const WallTime now = fleet.snapshot.time;
+  if (pass && pass->start <= now) {
+    const bool is_waiting = status.reason.code == ReasonCode::kWaitingForContact;
+    const bool was_interrupted = is_waiting && status.remote_update_time >= pass->start;
+    if (now < pass->start + kContactAcquisitionTime && !was_interrupted && status.eta >= pass->start)
+      return std::max(*status.eta, now);
+    // The orbital node's last ETA counts on the current pass, and the node cannot report a new one.
+    if (is_waiting && fleet.get_own_role() == Role::kArchive) return std::nullopt;
+  }
+  return status.eta < now ? std::nullopt : status.eta;
+}
+
 // Adds what depends on the time of the request. A status may predate a pause of this process.
 JsonWriter describe_current_transfer(TransferStatus status, const FleetView& fleet, const ApiToken& token,
                                      CustodianDetail detail) {
@@ -36,11 +52,7 @@ JsonWriter describe_current_transfer(TransferStatus status, const FleetView& fle
   update_lateness(status, snapshot.time);
   const std::optional<Pass> pass =
       is_final(status.state) ? std::nullopt : find_next_pass(snapshot, status.orbital_node);
-  // The orbital node's last ETA counts on the current pass, and the node cannot report a new one.
-  const bool is_contact_overdue = fleet.get_own_role() == Role::kArchive &&
-                                  status.reason.code == ReasonCode::kWaitingForContact && pass &&
-                                  pass->start <= snapshot.time;
-  if (status.eta < snapshot.time || is_contact_overdue) status.eta.reset();
+  status.eta = compute_current_eta(status, pass, fleet);
   JsonWriter transfer = describe_transfer(status, fleet.get_node_name, token, detail);
   if (get_reported_state(status) == TransferState::kFailed)
     transfer.add_field("abandon_command", fleet.format_abandon_command(status.id));

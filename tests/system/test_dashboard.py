@@ -1,10 +1,11 @@
 """The dashboard and the lab's HTML report, in headless Chromium."""
 
+import datetime
 import os
 
 from browser_support import click_button, get_text
-from command_support import FUTURE_CONTACT, push_path, write_random_file
-from lab_support import run_obt, wait_until
+from command_support import FUTURE_CONTACT, list_transfers, push_path, write_random_file
+from lab_support import Cluster, run_obt, wait_until, write_scenario, write_table
 from selenium.webdriver import Keys
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select
@@ -231,3 +232,53 @@ def test_token_field_survives_a_long_paste(browser, cluster):
     wait_until(lambda: "rejects this token" in get_text(browser, "#login"))
     browser.find_element(By.CSS_SELECTOR, "#login input").send_keys(token)
     wait_until(lambda: "gs-01" in get_text(browser, "#nodes"))
+
+
+def test_eta_stays_known_while_a_pass_starts_late(browser, start_cluster, tmp_path):
+    cluster = start_cluster(
+        contacts=["sat-01,gs-01,0,6,1,1,0,10,1", "sat-01,gs-01,60,3600,1,1,0,10,1"],
+        plan=["sat-01,gs-01,0,6,1,1", "sat-01,gs-01,12,3600,1,1"],
+    )
+    push_path(cluster, write_random_file(tmp_path / "model.pt", 5_000_000))
+    browser.get(cluster.dashboard_url)
+    wait_until(lambda: "model.pt" in get_text(browser, "#transfers"))
+
+    def is_pass_overdue():
+        page = cluster.run_json("archive-1", "status")
+        start, now = map(
+            datetime.datetime.fromisoformat, (page["transfers"][0]["next_pass"]["start"], page["time"])
+        )
+        is_waiting = page["transfers"][0]["reason_code"] == "waiting_for_contact"
+        return is_waiting and datetime.timedelta(seconds=2) < now - start
+
+    wait_until(lambda: list_transfers(cluster, "archive-1")[0]["eta"])
+    wait_until(is_pass_overdue)
+    browser.refresh()
+    wait_until(lambda: "waiting for a contact" in get_text(browser, "#transfers"))
+    assert get_text(browser, "#transfers td[data-column=ETA]").startswith("in ")
+
+
+def test_shows_a_route_over_crosslinks_and_the_bytes_that_a_pass_relayed(browser, tmp_path):
+    scenario = write_scenario(
+        tmp_path / "scenario",
+        nodes=("sat-01", "sat-02", "sat-03", "gs-01", "archive-1"),
+        contacts=("sat-01,gs-01,0,3600,2,2,0,10,1",),
+    )
+    links = ["sat-01,sat-02,0,3600,50", "sat-02,sat-03,0,3600,50"]
+    write_table(scenario / "crosslink_plan.csv", "node,peer,start,end,mbps", links)
+    write_table(
+        scenario / "crosslinks.csv",
+        "node,peer,start,end,mbps,loss_percent,delay_ms",
+        [f"{link},0,5" for link in links],
+    )
+    cluster = Cluster(scenario, tmp_path / "output")
+    try:
+        cluster.run_command("sat-03", "push", write_random_file(tmp_path / "model", 30_000_000), "--stream=s")
+        browser.get(cluster.dashboard_url)
+        wait_until(
+            lambda: "in the pass of sat-01, 2 hops away through sat-02" in get_text(browser, "#transfers")
+        )
+        wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "#pass-history td button"))[0].click()
+        wait_until(lambda: "sat-03: " in get_text(browser, "dialog"))
+    finally:
+        cluster.stop_processes()

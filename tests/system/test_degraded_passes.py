@@ -53,6 +53,20 @@ def test_slow_uplink_with_a_deep_buffer_keeps_the_contact(tmp_path, planned_upli
     assert find_event_time(log, "event=pass_closed peer=gs") > 55
 
 
+@pytest.mark.parametrize("loss_fraction", [0, 0.05])
+@pytest.mark.parametrize("planned_uplink_mbps", [0.1, 0.25])
+def test_slow_uplink_is_degraded_only_if_the_plan_has_a_higher_rate(
+    tmp_path, planned_uplink_mbps, loss_fraction
+):
+    contact = format_pass(5, 45, planned_uplink_mbps, 0.1, f"loss_fraction={loss_fraction}")
+    records = [
+        contact.replace("delay=0.03", "delay=0.3"),
+        "transfer row=1 time=0 node=sat direction=pull stream=a size_bytes=2000000",
+    ]
+    log, _ = simulate_history(tmp_path, records)
+    assert ("event=degraded_pass" in log) == (planned_uplink_mbps > 0.1)
+
+
 @pytest.mark.parametrize("offset_s", [0, 30, -30])
 @pytest.mark.parametrize("node", ["sat", "gs"])
 @pytest.mark.parametrize("first_station", ["gs", "gs-2"])

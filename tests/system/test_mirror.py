@@ -7,6 +7,7 @@ import signal
 
 import pytest
 from archive_cluster import ArchiveCluster, remove_path
+from browser_support import get_text
 from lab_support import wait_until
 from s3_support import BUCKET, MinioServer
 
@@ -182,6 +183,19 @@ def test_lost_mirror_is_detached_and_replaced_while_the_fleet_runs(cluster):
     cluster.promote_store(replacement)
     assert cluster.list_files() == {1: "first", 2: "second", 3: "third", 4: "fourth"}
     assert cluster.list_shard_names() == ["shard"]
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_dashboard_of_each_gateway_shows_the_lag_of_the_mirror(browser, cluster):
+    start_with_mirror(cluster)
+    cluster.publish_file("first")
+    cluster.mirror.stop_serving()
+    cluster.wait_for_publication("second")
+    for gateway in GATEWAYS:
+        browser.get(cluster.run_json(gateway, "dashboard")["url"])
+        wait_until(
+            lambda: re.search(r"Its lag is \d+ s: 1 pushes of 6 bytes", get_text(browser, "#problems"))
+        )
 
 
 def test_only_a_complete_mirror_is_promoted_and_no_node_serves_one(cluster):

@@ -208,11 +208,7 @@ def test_vanished_file_is_not_the_newest_safe_checkpoint(cluster):
     status = cluster.get_status(transfers[1])
     assert (status["is_deleted"], status["reason_code"]) == (True, "object_missing")
     wait_until(lambda: "newest_file_vanished" in cluster.list_problem_kinds())
-    headers = get_token_header(cluster, "archive-1")
-    overview = send_request(open_connection(cluster, "archive-1"), "GET", "/v1/overview", None, headers)[1]
-    assert [
-        node["newest_push"]["name"] for node in json.loads(overview)["nodes"] if "newest_push" in node
-    ] == ["a"]
+    assert [row["checkpoint"]["name"] for row in cluster.run_json("archive-1", "risk")["rows"]] == ["a"]
 
 
 def test_file_without_a_record_keeps_its_sequence_number(cluster):

@@ -5,11 +5,12 @@ const REQUEST_TIMEOUT_MS = 10000;
 const MAXIMUM_INPUT_LENGTH = 1000;  // The node rejects a request whose headers are too long, whatever its token.
 const STALE_AGE_MS = 3 * REFRESH_INTERVAL_MS;
 const TRANSFER_PAGE_SIZE = 15;
+const RISK_PAGE_SIZE = 8;
 const LISTED_PASS_COUNT = 200;
 
 // `selection` is what the dialog shows: { kind: "transfer" or "pass", id }.
 const state = {
-  overview: null, updateTime: null, failure: null, pageCursors: [], selection: null, expandedKinds: new Set(),
+  overview: null, updateTime: null, failure: null, pageCursors: [], riskOffset: 0, selection: null, expandedKinds: new Set(),
   plannedPass: null,  // The dialog shows it until the pass has a record, and so an id.
 };
 
@@ -42,9 +43,11 @@ const stateFilter = renderSelect("State", {
 }, () => showTransferPage([]));
 const passOrder = renderSelect("Order", { lost: "Most lost capacity first", newest: "Newest first" }, showFirstPasses);
 const passPeriod = renderSelect("Period", { "24h": "Last day", "1h": "Last hour", "7d": "Last week", "": "All" }, showFirstPasses);
-const [problemList, tiles, transferList, tokenNotice] = Array.from({ length: 4 }, () => createElement("div"));
+const riskOrder = renderSelect("Worst", {
+  risk: "Most work at risk first", age: "Oldest checkpoint first", bytes: "Most bytes with one copy first",
+}, () => showRiskPage(0));
+const [problemList, tiles, riskList, transferList, tokenNotice] = Array.from({ length: 5 }, () => createElement("div"));
 const nodeList = new PagedView(10, (nodes) => renderNodeTable(nodes, state.overview.time, actions));
-const checkpointList = new PagedView(5, (nodes) => renderCheckpointTable(nodes, state.overview, actions));
 const passList = new PagedView(5, (passes) => renderPassTable(passes, formatDateTime, actions.showPass, {
   "Lost capacity": (pass) => formatBytes(pass.lost_bytes),
   "Packet loss": (pass) => formatDirections(pass, "loss", formatLoss),
@@ -53,16 +56,15 @@ const passList = new PagedView(5, (passes) => renderPassTable(passes, formatDate
 const timeline = new Timeline("Passes (UTC; payload against planned capacity)",
   (time) => formatDateTime(time).slice(11), actions.showPass);
 const dialog = new DetailsDialog(handleDialogClose, dialogStatus);
-const checkpointSection = renderSection("checkpoints", "Newest safe checkpoint of each node, oldest first", checkpointList.element);
+const riskSection = renderSection("checkpoints", "At risk: newest checkpoints and bytes with one copy", riskList, riskOrder);
 const tokenSection = renderSection("login", "API token", [
   "Open the address that `obt dashboard` prints, or paste this node's token: ",
   createElement("input", { type: "password", "aria-label": "API token", oninput: (event) => saveToken(event.target.value) }),
   tokenNotice,
 ]);
 const content = createElement("main", { hidden: true },
-  renderSection("problems", "Needs attention", problemList), tiles, timeline.element,
+  renderSection("problems", "Needs attention", problemList), tiles, riskSection, timeline.element,
   renderSection("pass-history", "Pass history", passList.element, passOrder, passPeriod),
-  checkpointSection,
   renderSection("nodes", "Nodes, fullest first", nodeList.element),
   renderSection("transfers", "Transfers, newest first", transferList, stateFilter));
 
@@ -72,7 +74,8 @@ function saveToken(token) {
 }
 
 const addressControls = {
-  filter: textFilter, state: stateFilter, order: passOrder, period: passPeriod, ...timeline.getControls(),
+  filter: textFilter, state: stateFilter, order: passOrder, period: passPeriod, worst: riskOrder,
+  ...timeline.getControls(),
 };
 
 function readAddress() {
@@ -114,9 +117,14 @@ function showTransferPage(pageCursors) {
   refreshPage();
 }
 
+function showRiskPage(offset) {
+  state.riskOffset = offset;
+  refreshPage();
+}
+
 function resetPages() {
-  state.pageCursors = [];
-  for (const view of [timeline, passList, checkpointList, nodeList]) view.resetPage();
+  Object.assign(state, { pageCursors: [], riskOffset: 0 });
+  for (const view of [timeline, passList, nodeList]) view.resetPage();
 }
 
 function showFirstPages() {
@@ -171,16 +179,23 @@ function createFilter(filterText, nodes) {
 function showOverview(overview, filterText) {
   const matchesFilter = createFilter(filterText, overview.nodes);
   const nodes = overview.nodes.filter((node) => matchesFilter(node.name));
-  const orbitalNodes = nodes.filter((node) => node.role === "orbital");
-  const getPushTime = (node) => Date.parse(node.newest_push?.submit_time) || 0;
   document.title = `obt · ${overview.node}`;
   updateChildren(heading, document.title);
   updateChildren(problemList, renderProblems(overview.problems, matchesFilter, state.expandedKinds, actions));
   updateChildren(tiles, renderFleetTiles(overview, nodes, filterText !== ""));
   timeline.showPasses(overview.passes, Date.parse(overview.time));
-  checkpointSection.hidden = orbitalNodes.length === 0;
-  checkpointList.showItems(orbitalNodes.sort((left, right) => getPushTime(left) - getPushTime(right)));
+  riskSection.hidden = overview.role === "station";
   nodeList.showItems(sortNodes(nodes));
+}
+
+function showRisks(page) {
+  const begin = state.riskOffset;
+  const end = begin + page.rows.length;
+  if (begin > 0 && page.rows.length === 0) return showRiskPage(0);  // The list has become shorter.
+  updateChildren(riskList, createElement("div", {}, renderRiskTable(page, actions)),
+    page.warning && createElement("p", { class: "warning" }, `Incomplete: ${page.warning}.`),
+    page.row_count > RISK_PAGE_SIZE && renderPager(`${begin + 1} to ${end} of ${formatCount(page.row_count)}`,
+      begin > 0 && (() => showRiskPage(begin - RISK_PAGE_SIZE)), end < page.row_count && (() => showRiskPage(end))));
 }
 
 function showTransfers(page) {
@@ -220,6 +235,7 @@ async function refreshPage() {
   const search = textFilter.value.trim().slice(0, MAXIMUM_INPUT_LENGTH);
   const replies = await Promise.all([
     fetchDocument("overview", { search }),
+    fetchDocument("risks", { search, order: riskOrder.value, limit: RISK_PAGE_SIZE, offset: state.riskOffset }),
     fetchDocument("passes", { search, order: passOrder.value, within: passPeriod.value, limit: LISTED_PASS_COUNT }),
     fetchDocument("status", { search, state: stateFilter.value, limit: TRANSFER_PAGE_SIZE, before: state.pageCursors.at(-1) ?? "" }),
     state.selection && fetchDetails(state.selection),
@@ -228,11 +244,12 @@ async function refreshPage() {
   if (replies instanceof Error) {
     showFailure(replies);
   } else {
-    const [overview, { passes }, page, details] = replies;
+    const [overview, risks, { passes }, page, details] = replies;
     Object.assign(state, { overview, updateTime: Date.now(), failure: null });
     tokenSection.hidden = true;
     content.hidden = false;
     showOverview(overview, search);
+    showRisks(risks);
     passList.showItems(passes);
     showTransfers(page);
     if (details) dialog.showDetails(...details);

@@ -74,6 +74,7 @@ function renderNodeTable(nodes, now, actions) {
     Full: (node) => (node.full_time && node.full_time <= now ? "by now" : formatRelativeTime(node.full_time, now)),
     "Push backlog": (node) => formatBytes(node.push_backlog_bytes),
     "Pull backlog": (node) => formatBytes(node.pull_backlog_bytes),
+    "Compression saved": (node) => formatSaving([node]),
     Version: (node) => node.version ?? "–",
     Key: (node) => node.key_id ?? "–",
     Plan: (node) => [node.plan_version ?? "–", node.has_current_plan === false && [" ", renderBadge("warning", "differs")]],
@@ -81,15 +82,32 @@ function renderNodeTable(nodes, now, actions) {
   }, nodes, (node) => node.name);
 }
 
-function renderCheckpointTable(nodes, { time: now, is_token_restricted: isRestricted }, actions) {
-  const absenceText = isRestricted ? "none, or hidden from this token" : "none";
+function renderCheckpoint(row, isTokenRestricted, actions) {
+  const { checkpoint } = row;
+  if (checkpoint) return checkpoint.id ? renderLink(checkpoint.name, () => actions.showTransfer(checkpoint.id)) : checkpoint.name;
+  if (row.lacks_checkpoint) return renderBadge("bad", row.group ? "no complete step" : "nothing on the ground");
+  if (isTokenRestricted && !row.stream && !row.group) return "none, or hidden from this token";
+  return row.is_checkpoint_known ? "none" : renderBadge("warning", "unknown");
+}
+
+function renderSingleCopyBytes({ single_copy_bytes: singleCopyBytes, unknown_bytes: unknownBytes }) {
+  if (singleCopyBytes === null) return renderBadge("warning", "unknown");
+  return [(singleCopyBytes > 0 || unknownBytes === 0) && formatBytes(singleCopyBytes),
+    unknownBytes > 0 && [" ", renderBadge("warning", `${formatBytes(unknownBytes)} unknown`)]];
+}
+
+function renderRiskTable(page, actions) {
+  if (page.rows.length === 0) return renderText("muted", "None.");
   return renderTable({
-    Node: (node) => renderNodeName(node, actions),
-    Name: ({ newest_push: push }) => (push ? renderLink(push.name, () => actions.showTransfer(push.id)) : absenceText),
-    Stream: (node) => node.newest_push?.stream ?? "–",
-    Pushed: (node) => formatRelativeTime(node.newest_push?.submit_time, now),
-    "Compression saved, in all pushes": (node) => formatSaving([node]),
-  }, nodes, (node) => node.name);
+    Node: (row) => renderLink(row.node, () => actions.selectNode(row.node)),
+    "Stream or group": (row) => (row.group ? [row.group, " ", renderBadge("muted", "group")] : row.stream ?? "–"),
+    "Newest on the ground": (row) => renderCheckpoint(row, page.is_token_restricted, actions),
+    Size: (row) => formatBytes(row.checkpoint?.size_bytes),
+    Pushed: (row) => formatRelativeTime(row.checkpoint?.submit_time, page.time),
+    "Pending pushes": (row) => (row.pending_count === null ? "unknown" : formatCount(row.pending_count)),
+    "With one copy": renderSingleCopyBytes,
+    "Last report": (row) => (row.report_time ? formatRelativeTime(row.report_time, page.time) : "unknown"),
+  }, page.rows, (row) => `${row.node}/${row.stream}/${row.group}`);
 }
 
 // The counts of transfers cover all nodes, so a filter hides them.

@@ -242,6 +242,7 @@ std::vector<TransferStatus> PublishedFiles::list_newest_stored_pushes() const {
     if (!push.is_deleted) continue;
     CatalogQuery query{.node_name = push.node_name,
                        .direction = Direction::kPush,
+                       .stream = push.stream,
                        .states = {TransferState::kVisible},
                        .is_deleted = false,
                        .before = push.id,

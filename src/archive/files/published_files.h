@@ -59,7 +59,7 @@ class PublishedFiles {
   std::vector<TransferStatus> list_latest_files(const CatalogQuery& query) const;
   // The newest push whose deletion is not recorded. Its is_deleted is set if it has vanished or is missing.
   std::optional<TransferStatus> find_newest_push(const CatalogStream& stream) const;
-  std::vector<TransferStatus> list_newest_stored_pushes() const;  // Of each node, the last one that exists.
+  std::vector<TransferStatus> list_newest_stored_pushes() const;  // Of each stream, the last that exists.
   // The push that has or had `path`, or else a pending one that may get it. Reads the newest records first.
   std::optional<TransferStatus> find_push(RestorePath path) const;
   // Returns `name` if a log has exactly that name, and otherwise default_name, which is another spelling of

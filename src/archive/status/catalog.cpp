@@ -176,7 +176,9 @@ PendingDigest Catalog::create_pending_digest(std::size_t limit, const NodeNameFi
 
 std::vector<TransferStatus> Catalog::list_newest_pushes() const {
   std::vector<TransferStatus> pushes;
-  run_on_database([&](CatalogDatabase& database) { pushes = database.list_newest_pushes(); });
+  run_on_current_database([&](CatalogDatabase& database) { pushes = database.list_newest_pushes(); },
+                          Freshness::kAny);
+  for (TransferStatus& push : pushes) complete_status(push);
   return pushes;
 }
 

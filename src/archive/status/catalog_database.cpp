@@ -523,12 +523,13 @@ std::vector<TransferStatus> CatalogDatabase::list_newest_pushes() {
   return run_reader([&](Connection& connection) {
     std::vector<TransferStatus> pushes;
     for (const auto& [category, node_name] : connection.select_categories(query)) {
-      const auto rows = connection.select_statuses("category = ? ORDER BY id DESC", category);
-      while (rows->executeStep()) {
-        TransferStatus status = decode_row(*rows);
-        if (is_supply_stream(status.stream)) continue;
-        pushes.push_back(std::move(status));
-        break;
+      // Each query seeks the last entry of the preceding stream in the index by_sequence.
+      auto push = connection.select_status("category = ? ORDER BY stream DESC, sequence DESC", category);
+      while (push) {
+        const std::string stream = push->stream;
+        if (!is_supply_stream(stream)) pushes.push_back(*std::move(push));
+        push = connection.select_status("category = ? AND stream < ? ORDER BY stream DESC, sequence DESC",
+                                        category, stream);
       }
     }
     return pushes;

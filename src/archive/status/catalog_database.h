@@ -51,7 +51,7 @@ class CatalogDatabase {
   // At most query.limit matches, by descending id.
   std::vector<TransferStatus> list_statuses(const CatalogQuery& query);
   // These three cover the visible files that are not deleted.
-  std::vector<TransferStatus> list_newest_pushes();  // The last submitted of each node.
+  std::vector<TransferStatus> list_newest_pushes();  // Of each stream.
   std::vector<CatalogStream> list_streams(CatalogQuery query);
   std::vector<TransferStatus> list_files(const CatalogStream& stream, std::uint64_t before_sequence,
                                          std::size_t limit);  // By descending sequence number.

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/config/text_values.h"
+#include "format/manifest/fragment.h"
 
 namespace obt {
 namespace {
@@ -25,13 +26,22 @@ bool is_link_failure(PassCause cause) {
   return cause == kNoSignal || cause == kNoUplink || cause == kPacketLoss || cause == kLowRate;
 }
 
+// find_cause() tolerates the lack of one segment, so it cannot yet find fault with a slow direction.
+bool is_too_early_to_judge(const PassRecord& pass) {
+  const auto is_undecided = [](const PassDirection& direction) {
+    return direction.is_saturated && direction.planned_bytes > 0 &&
+           direction.planned_bytes < 2 * std::uint64_t{kMaximumSegmentBytes};
+  };
+  return pass.is_open && (pass.end - pass.start < kMinimumJudgedPassDuration || is_undecided(pass.downlink) ||
+                          is_undecided(pass.uplink));
+}
+
 std::map<NodeId, FailureStreak> find_failure_streaks(const PassHistory& history, WallTime now) {
   std::map<NodeId, FailureStreak> streaks;
   for (const PassRecord& pass : history.get_records() | std::views::values | std::views::reverse |
                                     std::views::take(kExaminedPassCount)) {
     const bool has_failed = is_link_failure(find_cause(pass));
-    const bool is_inconclusive = pass.failure != PassCause::kNone ||
-                                 (pass.is_open && pass.end - pass.start < kMinimumJudgedPassDuration);
+    const bool is_inconclusive = pass.failure != PassCause::kNone || is_too_early_to_judge(pass);
     const bool is_recent =
         pass.get_last_time() >= now - kMaximumProblemAge && pass.start <= now + kToleratedPassClockOffset;
     if (!is_recent || (!has_failed && is_inconclusive)) continue;

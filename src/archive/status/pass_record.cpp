@@ -3,6 +3,8 @@
 #include <cmath>
 #include <ranges>
 
+#include "format/manifest/fragment.h"
+
 namespace obt {
 namespace {
 
@@ -50,9 +52,10 @@ PassCause find_shortfall_cause(const PassDirection& direction, Duration pass_dur
   const bool is_timed = cause == PassCause::kLateStart || cause == PassCause::kEarlyCutoff;
   const double uncertainty =
       is_timed ? 0 : to_seconds(kPipelineTime) / to_seconds(std::max(pass_duration, kPipelineTime));
-  return direction.get_lost_bytes() > (kDegradedCapacityFraction + uncertainty) * direction.planned_bytes
-             ? cause
-             : PassCause::kNone;
+  // Payload counts only in whole segments, and one of them takes 5 s at 0.1 Mbit/s.
+  const double tolerated_bytes = (kDegradedCapacityFraction + uncertainty) * direction.planned_bytes +
+                                 (is_timed ? 0 : kMaximumSegmentBytes);
+  return direction.get_lost_bytes() > tolerated_bytes ? cause : PassCause::kNone;
 }
 
 PassCause find_direction_cause(const PassDirection& direction, Duration pass_duration) {

@@ -9,6 +9,7 @@ void register_submit_commands(Command root);
 void register_tree_command(Command root);
 void register_status_commands(Command root);
 void register_passes_command(Command root);
+void register_risk_command(Command root);
 void register_doctor_command(Command root);
 void register_control_commands(Command root);
 void register_file_commands(Command root);

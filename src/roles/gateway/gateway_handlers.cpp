@@ -23,6 +23,7 @@ void GatewayRole::register_handlers() {
   rpc_.add_handler<TransferLookup>(std::bind_front(&FleetResponder::handle_lookup, &responder_));
   rpc_.add_handler<StatusPageQuery>(std::bind_front(&FleetResponder::handle_page_query, &responder_));
   rpc_.add_handler<OverviewQuery>(std::bind_front(&FleetResponder::handle_overview_query, &responder_));
+  rpc_.add_handler<PendingPushQuery>(std::bind_front(&FleetResponder::handle_pending_query, &responder_));
   rpc_.add_handler<PullUsageQuery>(std::bind_front(&PullUsageSurvey::handle_query, &pull_usage_));
   rpc_.add_handler<PullEventQuery>(std::bind_front(&PullEventImporter::handle_query, &event_importer_));
   rpc_.add_handler<ForwardedRequestList>(

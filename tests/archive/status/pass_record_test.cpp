@@ -7,8 +7,8 @@ namespace {
 
 // The pass loses 30% of its downlink to `cause`.
 PassCause find_cause_of_shortfall(Duration duration, PassCause cause) {
-  return find_cause(
-      {.end = WallTime(duration), .downlink = {.planned_bytes = 1000, .shortfall_bytes = {{cause, 300}}}});
+  return find_cause({.end = WallTime(duration),
+                     .downlink = {.planned_bytes = 10'000'000, .shortfall_bytes = {{cause, 3'000'000}}}});
 }
 
 TEST(PassRecordTest, BytesInFlightDoNotDegradeAShortPass) {

@@ -147,4 +147,20 @@ void FleetResponder::handle_overview_query(const OverviewQuery& request,
   reply_from_worker<OverviewQuery>(context_.loop, WorkLane::kRead, read_digest, send_reply);
 }
 
+void FleetResponder::handle_pending_query(const PendingPushQuery& request,
+                                          const ReplyHandler<PendingPushQuery>& send_reply) {
+  const std::set<NodeId> nodes(request.assignment.nodes.begin(), request.assignment.nodes.end());
+  PendingPushQuery::Reply reply{.is_catching_up = !nodes.empty() && publication_.is_catching_up()};
+  for (const NodeSummary& summary : sources_.list_summaries()) {
+    if (!nodes.contains(summary.node)) continue;
+    reply.reports.push_back({summary.node, context_.get_wall_time() - summary.update_time,
+                             summary.push_backlog_bytes, !reply.is_catching_up});
+  }
+  const auto read_pushes = [this, nodes, reply = std::move(reply)]() mutable {
+    reply.pushes = sum_pending_pushes(catalog_, nodes, Role::kArchive);
+    return std::move(reply);
+  };
+  reply_from_worker<PendingPushQuery>(context_.loop, WorkLane::kRead, read_pushes, send_reply);
+}
+
 }  // namespace obt

@@ -28,6 +28,8 @@ class FleetResponder {
   void handle_lookup(const TransferLookup& lookup, const ReplyHandler<TransferLookup>& send_reply);
   void handle_page_query(const StatusPageQuery& request, const ReplyHandler<StatusPageQuery>& send_reply);
   void handle_overview_query(const OverviewQuery& request, const ReplyHandler<OverviewQuery>& send_reply);
+  void handle_pending_query(const PendingPushQuery& request,
+                            const ReplyHandler<PendingPushQuery>& send_reply);
 
   void add_command_fields(FoundTransfer& transfer) const;
 

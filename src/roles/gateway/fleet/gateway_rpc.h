@@ -15,7 +15,8 @@ enum class GatewayMethod {
   kPullUsage,
   kPullEvents,
   kGroundRequests,
-  kMaximum = kGroundRequests
+  kPendingPushes,
+  kMaximum = kPendingPushes
 };
 
 struct EncodedError {

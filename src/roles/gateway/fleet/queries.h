@@ -6,6 +6,7 @@
 
 #include "archive/files/published_files.h"
 #include "archive/status/fleet_records.h"
+#include "archive/status/pending_pushes.h"
 #include "archive/status/transfer_digest.h"
 #include "roles/gateway/fleet/gateway_rpc.h"
 
@@ -78,6 +79,28 @@ struct FleetOverview {
 struct OverviewQuery {
   static constexpr GatewayMethod kMethod = GatewayMethod::kOverview;
   using Reply = FleetOverview;
+  NodeAssignment assignment;
+
+  OBT_FIELDS(assignment)
+};
+
+struct PendingPushQuery {
+  static constexpr GatewayMethod kMethod = GatewayMethod::kPendingPushes;
+  struct NodeReportAge {
+    NodeId node = kNoNode;
+    Duration age{};
+    std::uint64_t push_backlog_bytes = 0;
+    bool is_pending_known = false;
+
+    OBT_FIELDS(node, age, push_backlog_bytes, is_pending_known)
+  };
+  struct Reply {
+    std::vector<PendingPushes> pushes;
+    std::vector<NodeReportAge> reports;  // Of the assigned nodes that have reported.
+    bool is_catching_up = false;
+
+    OBT_FIELDS(pushes, reports, is_catching_up)
+  };
   NodeAssignment assignment;
 
   OBT_FIELDS(assignment)
