@@ -79,7 +79,7 @@ The same count showed stations fetching 12 times the pulled bytes: see [pulls.md
 
 The full run finished at 23dc7ca and at 15b74ec, in 54 and 58 minutes, with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`. Both had
 4,240 of 4,240 transfers visible, and the live records were back at their level by day 6.5.
-[The benchmark page](../docs/benchmarks.md#a-five-day-archive-outage) has the figures.
+[The earlier benchmarks](earlier-benchmarks.md#a-five-day-archive-outage) have the figures.
 
 A gateway's heap seemed to double. In a faster run it levelled off exactly when the pass log reached its limit, so the benchmark now
 counts that log as history. The rest, 270 KiB on a gateway and 106 KiB on a station, was not profiled.

@@ -1,0 +1,142 @@
+# Benchmarks from before release 0.4.0
+
+These tables have not been measured again, so the manual has [only their summary](../docs/benchmarks.md#not-measured-again). The machines, defaults and notation
+are those of that page: a bold figure misses its target, and a range spans three runs.
+
+## True size
+
+`obt lab run scenarios/true_size` sends 40 GB at 600 Mbit/s over two stations, with a cutoff and two crashes. In one run before release 0.3.0, on a busy machine with
+journals and the archive on tmpfs, its efficiency was 0.965 and 7.0 MB crossed twice. The sender used under 70 MiB, and the file was visible 5.5 s after its last byte.
+
+## Modems
+
+`benchmarks/modem_conditions.py` on real processes, before release 0.3.0: one run each, up to eight at a time. Passes take 20 s at 300 or 600 Mbit/s,
+with 5% loss and 30 ms of delay.
+
+| Condition | Target | Emulator | Kernel's `tbf` |
+|---|---|---|---|
+| Queue of 5 ms | 0.95 | 0.963 | 0.966 |
+| Queue of 2 ms | 0.93 | 0.939 to 0.940 | 0.961 |
+| Policer of 2 ms | 0.93 | 0.949 | |
+| Uplink queue of 2 ms, uplink | 0.94 | **0.939** and 0.952, in two runs | |
+| No uplink: MTU 1,500; 1,400; IPv6 | | 0.892; 0.892; 0.877 | |
+| `plain-ltp`: MTU 1,500; 1,400; IPv6 | | 0.957; 0.957; 0.941 | |
+| Sent into an uplink that is planned at 0 | 10 kbit/s | 7.2 to 7.6 kbit/s | |
+| Uplink of 9.6 kbit/s, 30 s late; 240 s at 100 Mbit/s | 0.93 | 0.957 | |
+| Bit error rate of 5e-6 and no other loss, 60 s: MTU 1,500; 9,000 | No worse | 0.911; 0.913 | |
+| `station_400_contacts` ([generated](#fleets)) on tmpfs, seed 1, three runs | 0.95 | Downlink **0.80 to 0.85**, uplink 0.66 to 0.76, no violation. [814 to 888 of 2,400 files](busy-stations.md#400-contacts-are-still-missed) are visible 2 s after the pass. | |
+| 160 contacts of 4 Mbit/s at a station whose syncs take 200 ms, on 0.3.0 | | 0.950, as with fast syncs | |
+
+## Other rates and losses
+
+`build/link_sweep compact 2901` runs the link layer alone, in virtual time, with data both ways. Downlink / uplink, before release 0.3.0:
+
+| Mbit/s | 8% loss, 40 ms, 20 s | 8% loss, 40 ms, 3 s | 30% loss, 300 ms, 20 s |
+|---|---|---|---|
+| 3 / 0.2 | 0.952 / 0.938 | 0.934 / 0.812 | 0.931 / 0.822 |
+| 12 / 0.5 | 0.962 / 0.931 | 0.944 / 0.893 | 0.941 / 0.858 |
+| 60 / 2 | 0.964 / 0.945 | 0.957 / 0.934 | 0.922 / 0.890 |
+| 300 / 20 | 0.963 / 0.959 | 0.959 / 0.938 | 0.900 / 0.908 |
+| 1,200 / 0.2 | 0.954 / 0.660 | 0.899 / 0.609 | 0.660 / 0.228 |
+
+At 1,200 / 0.2 and 8% loss, feedback takes a third of the uplink. Passes of 3 s at 30% loss and 300 ms give 0.48 to 0.83 down
+and 0.43 to 0.69 up, but nothing on an uplink of 0.2 Mbit/s.
+
+## Checkpoint codecs and containers
+
+| Codec on bf16 weights, before release 0.3.0 | Target | No base | With a base |
+|---|---|---|---|
+| Encoding; decoding, MB/s a core, AVX-512, busy machine | 500 | 602 to 1,007; 763 to 1,531 | **362 to 533**; 745 to 912 |
+| The same with AVX2, one run | 500 | 542; 1,389 | **415**; 677 |
+
+`benchmarks/convert_checkpoint.py` saves the same weights in other containers. These are the ratios with a base, on a second trained series:
+
+| Weights | safetensors | `torch.save` without ZIP | npz | HDF5 | GGUF | Orbax | Lowest share; the target is 0.95 |
+|---|---|---|---|---|---|---|---|
+| bf16, pretraining | 1.837 | 1.836 | 1.836 | 1.843 | 1.833 | 1.836 | 0.998 |
+| bf16, fine-tuning at 1e-5 | 3.065 | 3.064 | 3.050 | 3.038 | 3.021 | 3.051 | 0.986 |
+| bf16, fine-tuning at 1e-6 | 5.729 | 5.724 | 5.674 | 5.704 | 5.681 | 5.652 | 0.987 |
+| Converted to fp16, 1e-5 | 1.962 | 1.962 | 1.957 | 1.957 | 1.943 | 1.965 | 0.990 |
+| Converted to fp32, 88% frozen | 32.0 | 31.9 | 31.9 | 32.0 | 31.9 | 31.6 | 0.987 |
+
+Full state with weights and their master reaches 0.997 in npz, but **0.93** to 0.95 in HDF5.
+
+## Deadlines and long queues
+
+| Case, before release 0.3.0 | Target | Result |
+|---|---|---|
+| `benchmarks/random_deadlines.py`, 600 simulated plans | Every admitted deadline met | **1 of 11,759 missed** |
+| `urgent_file`, simulated | Overtakes in 200 ms | Pushes: median 36 ms. Pulls: **1 of 400 takes longer**. |
+| `small_file_behind_backlog`, one run | 2 s | 0.25 s |
+| Bytes that stations prefetch for each one pulled, on [two simulated fleets](pulls.md) | | 1.19; **3.75** with passes of a few seconds |
+| `benchmarks/queue_scaling.py`, once on a busy machine: CPU time for a transfer at 500,000 pending over that at 1,000, in the worst role | 2 | Pushes 1.9, with deadlines **2.3**, pulls **2.13**, ground requests **2.04** |
+| The longest wait of another node's push meanwhile | | 3.3 s. With deadlines, on 0.3.0, 6.9 s; [17 s on an overloaded machine](queue-scaling.md#the-23-s-with-deadlines) |
+| `publication_benchmark DIR 10000 4096`, small files a second, busy machine | 1,000 | **896** to 1,285 |
+| The same on MinIO on tmpfs | | 335 to 392 in one stream, 1,122 to 1,287 in eight. At a round trip of 40 ms, 20 in one and 507 to 522 in 64. |
+| `routing_benchmark` | 10 ms a file | 0.05 to 0.11 ms; at most 5.2 ms for 10,000 files |
+
+## Slow syncs
+
+With station syncs of 200 ms, `obt lab run scenarios/slow_syncs` has an efficiency of 0.967 at 1,200 Mbit/s (one run, before release 0.3.0).
+
+## Faults
+
+| Check | Target | Result |
+|---|---|---|
+| [Fleet check](../docs/fleet-check.md) on separate machines | 100 power losses | 103 with a directory: no violation. 131 with S3: the five promises held, but **a gateway [rejected its own event cursor](fleet-checks.md#the-last-run)** once |
+| `benchmarks/fleet/measure_restart.py`: a restarted station takes data, 48 restarts | 300 ms | 88 to 157 ms |
+| `gateway_takeover` | 3 s | 1.01 to 1.06 s |
+
+## Queries and start-up
+
+These figures predate release 0.3.0.
+
+| Command | Target | Result |
+|---|---|---|
+| `benchmarks/catalog_queries.py 200000 10000000`, once on tmpfs: queries at 10 million files | 200 ms | At worst 15 ms for 1,000 rows, 113 ms for 10,000 and 40 ms for `obt ls`, in 98 MiB |
+| Its start-up at 200,000 files; at 10 million | 1 s | **1.37 s**; 0.59 s |
+| `benchmarks/api_benchmark.py`, 100,000 transfers: `status`, `ls` and the dashboard | 200 ms | At most 93 ms |
+| `store_benchmark`, once: opening an index of 2 TB | 2 s | 0.01 s |
+
+## Fleets
+
+These ran as real processes on one machine: `benchmarks/generate_scale_scenarios.py DIR`, then `obt lab run DIR/NAME`. The `fleet` scenarios had 8 cores.
+The figures predate release 0.3.0, unless they name it.
+
+| Scenario | Target | Result |
+|---|---|---|
+| `fleet_real_passes`, once, on 0.3.0: 3 to 12 Mbit/s down and 0.2 up | 0.96 down, 0.95 up | **0.959** and **0.901**. Feedback takes 7% of so slow an uplink. |
+| `fleet` with checkpoint series, once, on 0.3.0 | | Downlink 0.892, uplink 0.928. Push p50 and p99 are 0.77 and 0.99 of the ideal. |
+| `fleet` with random bytes, as in the rows below: downlink and uplink | Within 0.02 of single links | 0.930 to 0.935 and 0.929 to 0.930; single links 0.932 to 0.935 and 0.930 to 0.931 |
+| `fleet`, push p50 and p99 over the ideal | 1.1 | 1.04 and 1.01 |
+| `fleet_destroyed`, p99 over the ideal | 1.25 | 1.02 to 1.03 |
+| `scaling_1024`, 1,024 x 128 x 8 | Runs | Downlink 0.924 to 0.927, uplink 0.848 to 0.849 |
+| Its CPU and control bytes for each GB, over `scaling_48` | 1.5 | 1.17 to 1.28, and 0.98 to 0.99; the archive nodes' control bytes alone, 1.9 |
+| `faults_1024_tcp`: 34 kills, 16 partitions of 12 s; one run, on 0.3.0 | As `faults_1024_compact`: 0.865, 0.744 and 11.9 s | Downlink 0.858, uplink 0.752, last byte to visible 11.3 s at p99 |
+| `station_100_contacts` | Served | Downlink 0.959, uplink 0.910, in 231 MiB (one run). |
+| `benchmarks/idle_fleet.py`, once: median orbital node, station and archive node | 0.3% of a core | 0.04, 0.01 and 0.11% |
+| Their memory, with a directory as the archive | 40 MiB | 14 and 14 MiB; an archive node with 1,024 satellites takes **42** ([method](fleet-scale.md)) |
+| An archive node of 48 x 12 x 3 with `--s3`, fresh and after 960 files | 40 MiB | 21 and 27 MiB over HTTP, 24 and 30 MiB over HTTPS |
+
+## A five-day archive outage
+
+`outage_benchmark` simulates seven days of 48 x 12 x 3 with all archive nodes down for five, at 1/100 of the rates and 1/40,000 of the sizes.
+It takes about an hour and up to 20 GB. All 4,240 transfers became visible. A station's heap grew from 0.7 to 2.6 MiB, and was back at 0.8 a day after the outage.
+
+## Separate machines
+
+Machines of 4 and 8 cores were joined by tunnels of about 3 Gbit/s, with UDP ground links and round trips of 80 to 120 ms.
+These figures predate release 0.3.0. [The journal](archive-scale.md) has the commands.
+
+48 x 12 with four gateways on MinIO, and with the busiest station and gateway destroyed, carries 3.58 to 3.80 Gbit/s and
+drains. The target is 2.84.
+
+| Gateways | Gbit/s, a local directory each | Of linear (target 80%) | Gbit/s, one MinIO store | Of linear |
+|---|---|---|---|---|
+| 1 | 2.12 to 2.67 | | 2.09 to 2.42 | |
+| 2 | 4.42 to 5.05 | 89% | 3.88 to 4.45 | 86% |
+| 4 | 9.88 to 10.26 | 94% | 8.14 to 9.06 | 89% |
+| 8 | 18.9 to 20.3 | 91% | 16.0 to 16.9 | 85% |
+
+These are capacities: 128 orbital nodes overloaded every gateway, and each gateway's tunnel was the limit.
+By extrapolation, not measurement, 31 Gbit/s needs about 17 such gateways on S3, or six without tunnels.
