@@ -140,3 +140,43 @@ drains. The target is 2.84.
 
 These are capacities: 128 orbital nodes overloaded every gateway, and each gateway's tunnel was the limit.
 By extrapolation, not measurement, 31 Gbit/s needs about 17 such gateways on S3, or six without tunnels.
+
+## Restores
+
+```sh
+benchmarks/restore_ratios.py FIRST SECOND THIRD [--binary OLD_OBT]
+benchmarks/restore_planning.py --seed N [--binary OLD_OBT]
+```
+
+The checkpoints are of a 7 M parameter model in fine-tuning, 1,000 steps apart.
+
+| Transfer | bf16 weights | Full state |
+|---|---|---|
+| First push; second push | 1.533; 3.065 | 1.497; 1.582 |
+| First restore, requested in orbit or on the ground | 1.533 | 1.497 |
+| Second restore, likewise | 3.065 | 1.582 |
+| Rollback to the node's previous push | 3.062 | 1.609 |
+| First push after a restore | 3.228 | 1.587 |
+
+Encoding a restore of 1.55 GB takes the gateway 7.1 CPU seconds with a directory and 8.8 to 9.0 with MinIO, and at most 280 MiB. It took 5.9 to 7.5 s and
+13.8 to 16.9 s on a machine with three times more threads than cores.
+
+40 GB of full state, a payload of 27.6 GB, reaches one node of the sun-synchronous 4 x 12 fleet in 10.8 to 11.8 hours after a replan with a deadline of 12.
+Without the deadline, it takes 14.5 to 15.9. These times are computed from the plans, with 10% of the passes failing. The other nodes lose
+0.2 of their 50 GB of uplink a day, and their mean wait of 40 minutes grows by 4 to 13 s.
+
+## Routing and queues
+
+These are from `obt lab simulate scenarios/NAME`, with seeds 1 to 3.
+
+| Scenario | Target | Result |
+|---|---|---|
+| `stale_plan`: share of bytes that cross twice | 0.005 | 0.002 to 0.003 |
+| `stale_plan_long_passes`: the same | 0.005 | **0.051**, resent while the link would be idle |
+| `cut_off_station` | No stream blocks | 240 of 240 visible, p99 wait 7.1 to 7.5 s. A third of the bytes cross twice. |
+| `archive_outage`, `outage_uneven_backhauls` | No refusal | None. Efficiency is 0.93, and 0.66 with the thin backhaul. |
+| `shared_backhaul_pulls`: uplink | | 0.954 to 0.955 |
+| `prefetch_for_absent_node`: uplink | 0.955 | **0.950 to 0.952** |
+| `pull_overload`: uplink; downlink | | 0.924 to 0.929; 0.963 to 0.964 |
+| `checkpoint_among_jobs`: the checkpoint's wait | 52 s | 30 to 31 s |
+| `small_files`: efficiency | | 0.947 to 0.949 |
