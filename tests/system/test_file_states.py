@@ -267,3 +267,27 @@ def test_spill_that_another_gateway_has_removed_is_no_corruption(cluster, tmp_pa
         may_read_log.set()
         cluster.wait_for_file(transfer)
         assert read_counter(cluster, "archive-1", "corrupt_bytes") == 0
+
+
+@on_directory_store
+def test_prune_hashes_directories_only_after_their_metadata_has_changed(cluster, tmp_path):
+    member_bytes = 4 << 20
+
+    def count_read_bytes():
+        with open(f"/proc/{cluster.processes['archive-1'].pid}/io") as counters:
+            return int(counters.readline().removeprefix("rchar:"))
+
+    def measure_prune():
+        start_count = count_read_bytes()
+        result = cluster.run_json("archive-1", "prune", "--keep", 2, "--dry-run")
+        assert (result["file_count"], result["damaged_count"]) == (1, 0)
+        return count_read_bytes() - start_count
+
+    for _ in range(3):
+        write_random_file(tmp_path / "checkpoint/member", member_bytes)
+        push_path(cluster, tmp_path / "checkpoint", "--wait", stream="s")
+    assert measure_prune() < member_bytes
+    changed_member, linked_member = sorted(cluster.store.glob("objects/sat-01/s/*/checkpoint/member"))[1:]
+    changed_member.chmod(changed_member.stat().st_mode ^ 0o020)
+    os.link(linked_member, tmp_path / "link")
+    assert measure_prune() >= 2 * member_bytes

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import signal
+import subprocess
 
 import pytest
 from archive_cluster import ArchiveCluster, remove_path
@@ -12,6 +13,7 @@ from lab_support import wait_until
 from s3_support import BUCKET, MinioServer
 
 GATEWAYS = ("archive-1", "archive-2")
+on_directory_stores = pytest.mark.parametrize("cluster", ["directory"], indirect=True)
 
 
 class Store:
@@ -226,3 +228,112 @@ def test_mirror_follows_an_epoch_of_the_primary(cluster):
     cluster.promote_store(cluster.mirror)
     assert cluster.publish_file("third")["sequence"] == 3
     assert cluster.list_files() == {1: "first", 2: "second", 3: "third"}
+
+
+def promote_with_kept_disks(cluster):
+    cluster.kill_nodes(*set(GATEWAYS) & set(cluster.processes))
+    cluster.mirror.resume_serving()
+    cluster.configure_stores(cluster.mirror)
+    cluster.run_tool("archive", "promote")
+    cluster.start_nodes(*GATEWAYS)
+
+
+def wait_for_state_on_gateways(cluster, transfer, state):
+    wait_until(lambda: all(cluster.get_status(transfer, name).get("state") == state for name in GATEWAYS))
+
+
+@on_directory_stores
+@pytest.mark.parametrize("gateway", GATEWAYS)
+def test_unmirrored_push_is_abandoned_only_by_id_and_its_stream_continues(cluster, gateway):
+    start_with_mirror(cluster)
+    cluster.publish_file("first")
+    cluster.mirror.stop_serving()
+    transfers = cluster.wait_for_publication("second", "third", "fourth")
+    wait_for_state_on_gateways(cluster, transfers[-1], "visible")
+    cluster.kill_nodes("sat-01")
+    promote_with_kept_disks(cluster)
+    wait_for_state_on_gateways(cluster, transfers[1], "failed")
+    assert cluster.run_json(gateway, "abandon", "--lost")["file_count"] == 0
+    cluster.run_command(gateway, "abandon", transfers[1]["id"])
+    cluster.start_nodes("sat-01")
+    cluster.publish_file("fifth")
+    wait_for_state_on_gateways(cluster, transfers[1], "abandoned")
+    wait_until(lambda: cluster.list_files() == {1: "first", 2: "second", 4: "fourth", 5: "fifth"})
+
+
+@on_directory_stores
+@pytest.mark.parametrize("gateway", GATEWAYS)
+def test_stream_continues_once_an_unmirrored_push_without_copies_is_abandoned(cluster, gateway):
+    start_with_mirror(cluster)
+    cluster.publish_file("first")
+    cluster.mirror.stop_serving()
+    cluster.run_tool("archive", "detach")
+    lost_file = cluster.publish_file("second")
+    wait_for_state_on_gateways(cluster, lost_file, "visible")
+    cluster.kill_nodes(*GATEWAYS)
+    successor = cluster.submit_file("third")
+    wait_until(lambda: cluster.get_status(successor, "sat-01")["custody_bytes"] > 0)
+    cluster.wipe_node("sat-01")
+    promote_with_kept_disks(cluster)
+    cluster.start_nodes("sat-01")
+    wait_until(lambda: cluster.get_status(successor, gateway).get("blocked_by") == lost_file["id"])
+    cluster.run_command(gateway, "abandon", lost_file["id"])
+    wait_until(lambda: cluster.list_files() == {1: "first", 3: "third"})
+
+
+@on_directory_stores
+def test_released_file_that_a_promoted_mirror_lacks_blocks_no_stream(cluster):
+    start_with_mirror(cluster)
+    cluster.publish_file("first")
+    cluster.mirror.stop_serving()
+    cluster.run_tool("archive", "detach")
+    lost_file = cluster.publish_file("second")
+    wait_for_state_on_gateways(cluster, lost_file, "visible")
+    promote_with_kept_disks(cluster)
+    assert cluster.publish_file("third")["sequence"] == 3
+    wait_for_state_on_gateways(cluster, lost_file, "failed")
+    assert [file["id"] for file in cluster.run_json("archive-1", "abandon", "--lost")["files"]] == [
+        lost_file["id"]
+    ]
+
+
+@on_directory_stores
+def test_mirror_is_not_attached_to_an_older_restored_primary(cluster):
+    start_with_mirror(cluster)
+    cluster.publish_file("first")
+    cluster.run_tool("archive", "copy", cluster.directory / "backup")
+    cluster.publish_file("second")
+    cluster.kill_nodes(*GATEWAYS)
+    remove_path(cluster.primary.root)
+    cluster.run_tool("archive", "copy", cluster.primary.root, "--from", cluster.directory / "backup")
+    assert "newer" in cluster.run_tool("archive", "format", expected_status=1).stderr
+    cluster.configure_stores(cluster.mirror)
+    cluster.run_tool("archive", "promote")
+    cluster.start_nodes(*GATEWAYS)
+    assert cluster.list_files() == {1: "first", 2: "second"}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=subprocess.TimeoutExpired,
+    reason="only the satellite's owner knows that the copy fails; other gateways wait for 10 minutes",
+)
+@on_directory_stores
+def test_deletion_behind_a_damaged_unmirrored_file_fails_on_every_gateway(cluster):
+    start_with_mirror(cluster)
+    files = [cluster.publish_file(name) for name in ("first", "second")]
+    cluster.mirror.stop_serving()
+    cluster.wait_for_publication("third")
+    (cluster.primary.root / "objects/sat-01/s/00000003/third").write_text("other")
+    cluster.mirror.resume_serving()
+
+    def list_mirror_errors():
+        problem = cluster.find_problem("mirror_unavailable") or {"examples": []}
+        return ["is corrupt" in example["message"] for example in problem["examples"]]
+
+    wait_until(lambda: list_mirror_errors() == [True])
+    for gateway, file in zip(GATEWAYS, files, strict=True):
+        assert (
+            "is corrupt"
+            in cluster.run_command(gateway, "rm", file["id"], expected_status=1, timeout=8).stderr
+        )

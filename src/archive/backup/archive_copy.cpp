@@ -160,6 +160,13 @@ void check_copy_destination(ObjectStore& source, ObjectStore& destination) {
   if (has_any_id(destination, ids)) check_distinct_stores(source, destination);
 }
 
+void check_copy_history(ObjectStore& source, ObjectStore& destination, const StoreCopyOptions& options) {
+  if (!has_any_id(destination, read_archive_ids(source))) return;
+  StoreCopier copier(source, destination, /*trusts_destination=*/true, options);
+  const CopyCursor cursor = load_cursor(source, destination).value_or(CopyCursor());
+  LogCopy(copier, cursor).read_new_records();
+}
+
 void claim_copy_destination(ObjectStore& source, ObjectStore& destination) {
   claim_destination({source, destination, /*trusts_destination=*/true}, read_archive_ids(source),
                     {source.format_location(kIdentityKey)});

@@ -21,7 +21,9 @@ ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination,
                                const StoreCopyOptions& options = {});
 // Throws unless `destination` is empty, or is a copy of the archive in `source`.
 void check_copy_destination(ObjectStore& source, ObjectStore& destination);
-// Call it after that check, which `destination` then passes whatever is written to it.
+// Throws kAlreadyExists if `destination` has a record that `source` never had. It writes nothing.
+void check_copy_history(ObjectStore& source, ObjectStore& destination, const StoreCopyOptions& options);
+// Call it after check_copy_destination(), which `destination` then passes whatever is written to it.
 void claim_copy_destination(ObjectStore& source, ObjectStore& destination);
 
 }  // namespace obt

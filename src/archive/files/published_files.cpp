@@ -74,6 +74,25 @@ bool can_reach_sequence(const Catalog& catalog, const TransferStatus& pending_pu
              });
 }
 
+// The pushes that the node's log has recorded as missing during `epoch`.
+std::set<TransferId> read_logged_losses(ObjectStore& store, const std::string& node_name,
+                                        const Epoch& epoch) {
+  const RecordLog log = open_log(store, format_log_key(Direction::kPush, node_name));
+  LogPosition position{.next_index = get_accepted_log(epoch, log.get_key()).end_index, .epoch = epoch.number};
+  std::set<TransferId> ids;
+  for (bool is_at_end = false; !is_at_end;) {
+    const LogSegment<CommitRecord> segment = log.read_records<CommitRecord>(position);
+    is_at_end = segment.is_at_end;
+    position = {segment.snapshot_index.value_or(segment.end.next_index), std::nullopt, segment.end.epoch};
+    for (const CommitRecord& commit : segment.records) {
+      for (const Decision& decision : commit.decisions) {
+        if (decision.is_missing) ids.insert(decision.manifest.id);
+      }
+    }
+  }
+  return ids;
+}
+
 }  // namespace
 
 std::vector<TransferStatus> PublishedFiles::list_other_pushes_at_path(const TransferStatus& file) const {
@@ -301,10 +320,20 @@ void PublishedFiles::visit_vanished_files(CatalogQuery query, const BatchVisitor
 
 void PublishedFiles::visit_lost_files(const BatchVisitor& visitor) const {
   apply_new_deletions();
+  // Only the catalog lists a push that a promoted mirror lacked as missing. Other nodes still have its
+  // copies.
+  const std::shared_ptr<const Epoch> epoch = store_->find_log_registry()->get_epoch();
+  std::map<std::string, std::set<TransferId>> logged_ids;  // By node name.
+  const auto is_unmirrored = [&](const TransferStatus& file) {
+    if (!epoch->is_promotion) return false;
+    if (!logged_ids.contains(file.node_name))
+      logged_ids[file.node_name] = read_logged_losses(*store_, file.node_name, *epoch);
+    return !logged_ids.at(file.node_name).contains(file.id);
+  };
   CatalogQuery query{.direction = Direction::kPush, .states = {TransferState::kFailed}};
   do {
     std::vector<TransferStatus> files = list_next_page(catalog_, query);
-    std::erase_if(files, [](const TransferStatus& file) { return !file.is_missing; });
+    std::erase_if(files, [&](const TransferStatus& file) { return !file.is_missing || is_unmirrored(file); });
     mark_absent_files(files);
     std::erase_if(files, [this](const TransferStatus& file) {
       return !file.is_deleted && list_other_pushes_at_path(file).empty();

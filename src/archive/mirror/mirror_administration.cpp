@@ -60,15 +60,17 @@ bool attach_mirror(const ArchiveConfig& config, bool is_new_archive, FileSystem&
     throw Error(ErrorCode::kAlreadyExists, "{} is or was a primary: a mirror needs an empty store",
                 config.mirror->store);
   }
+  const StoreCopyOptions options{.is_mirror = true, .uses_threads = false};
   check_copy_destination(primary, mirror);
+  // The attachment would keep a newer store, such as the mirror of a restored primary, from being promoted.
+  check_copy_history(primary, mirror, options);
   check_store(mirror, mirror.create_staging_name());
   claim_copy_destination(primary, mirror);
   // Confirmations need not wait for the first copy of an empty archive.
   const bool is_empty = has_no_content(primary);
   if (is_empty) {
-    const ArchiveCopyResult result =
-        copy_archive(primary, mirror, [](ObjectStore&) {}, CopyMode::kIncremental,
-                     {.is_mirror = true, .uses_threads = false});
+    const ArchiveCopyResult result = copy_archive(
+        primary, mirror, [](ObjectStore&) {}, CopyMode::kIncremental, options);
     if (!result.errors.empty()) throw Error(ErrorCode::kIo, "{}", result.errors.front());
   }
   const auto attachment_id = random.draw_value<std::uint64_t>();

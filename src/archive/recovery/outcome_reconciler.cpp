@@ -173,7 +173,11 @@ void OutcomeReconciler::find_lost_outcomes(Comparison& comparison) const {
     }
     if (status && status->state == TransferState::kVisible && status->node_name != comparison.node_name)
       former_names[id] = status->node_name;
-    if (!status || !is_final(status->state) || former_names.contains(id)) comparison.unknown_ids.insert(id);
+    // LogRecovery has not logged it, because it expects a copy. But this node has released its own.
+    const bool may_be_unmirrored =
+        status && status->is_missing && !status->is_deleted && monitor_.is_promotion_epoch();
+    if (!status || !is_final(status->state) || former_names.contains(id) || may_be_unmirrored)
+      comparison.unknown_ids.insert(id);
   }
   std::vector<TransferStatus> lost_statuses = comparison.list.statuses;
   std::erase_if(lost_statuses, [&](const TransferStatus& status) {

@@ -129,8 +129,12 @@ void PublicationDriver::abandon_predecessors(CustodyEntry& entry) {
 }
 
 void PublicationDriver::handle_ownership_change() {
-  for (const TransferId& id : publisher_->list_missing_ids()) track_missing_push(id);
+  track_missing_pushes();
   entry_scan_.start();
+}
+
+void PublicationDriver::track_missing_pushes() {
+  for (const TransferId& id : publisher_->list_missing_ids()) track_missing_push(id);
 }
 
 void PublicationDriver::review_entry(CustodyEntry& entry) {
@@ -185,10 +189,21 @@ void PublicationDriver::track_missing_push(const TransferId& id) {
     if (entry != nullptr && entry->is_abandonment_requested)
       ledger_.raise_event(*entry, EntryEvent::kRequestChanged);
   } else if (catalog_.find_status(id)->state == TransferState::kAbandoned) {
-    // It was abandoned while its stream was unknown, so the stream has no decision for it.
-    publisher_->add_manifest(missing->manifest);
-    publisher_->request_abandonment(id);
+    abandon_missing_push(id);  // It was abandoned while its stream was unknown.
+  } else if (catalog_.find_status(id)->is_missing) {
+    // A promoted mirror lacked it. Any gateway may record its abandonment in the deletion log.
+    constexpr Duration kDeletionPollInterval = 2s;
+    release_gate_.request_read(id);
+    missing_push_timer_.arm_after(kDeletionPollInterval);
   }
+}
+
+// Gives the stream a decision for an abandoned push, if a successor waits for one.
+void PublicationDriver::abandon_missing_push(const TransferId& id) {
+  const std::optional<MissingPush> missing = publisher_->find_missing_push(id);
+  if (!missing || !is_owner(missing->manifest.orbital_node)) return;
+  publisher_->add_manifest(missing->manifest);
+  publisher_->request_abandonment(id);
 }
 
 // The operator sees every lost predecessor at once, and not each only when it is first in its stream.
@@ -338,7 +353,11 @@ void PublicationDriver::request_release(const TransferId& id) {
 
 void PublicationDriver::handle_file_state(const StoredFileState& state) {
   CustodyEntry* entry = ledger_.find_entry(state.push.id);
-  if (entry == nullptr) return;
+  if (entry == nullptr) {
+    if (state.push.is_missing && state.condition == FileCondition::kDeleted)
+      abandon_missing_push(state.push.id);
+    return;
+  }
   if (allows_release(state.condition)) return release_push(entry->id);
   if (state.condition == FileCondition::kLost) return republish_lost_file(*entry);
   publisher_->remove_manifest(entry->id);  // The copy stays until an operator has dealt with the file.

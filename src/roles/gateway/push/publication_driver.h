@@ -97,6 +97,8 @@ class PublicationDriver final : private PublisherClient {
   void submit_to_publisher(CustodyEntry& entry);
   void update_missing_push(CustodyEntry& entry);
   void track_missing_push(const TransferId& id);
+  void track_missing_pushes();
+  void abandon_missing_push(const TransferId& id);
   void track_lost_predecessor(const CustodyEntry& entry);
   void supply_failed_pushes(const CustodyEntry& source);
   void request_release(const TransferId& id);
@@ -123,6 +125,7 @@ class PublicationDriver final : private PublisherClient {
   ReleaseGate release_gate_;
   std::set<std::pair<Sha256Digest, TransferId>> failed_pushes_;
   std::set<NodeId> outdated_nodes_;
+  Timer missing_push_timer_{context_.loop, [this] { track_missing_pushes(); }};
   Timer read_timer_{context_.loop, [this] {
                       for (const NodeId node : std::exchange(outdated_nodes_, {})) read_log(node);
                     }};
