@@ -48,12 +48,17 @@ docs/benchmarks.md has the table, from one run at a load average of 120 on 32 co
 - A shard's checkpoint record is no cache: a pull fails without it.
 - A notice that a file is missing could overtake the outcome of its second publication.
 - A former primary's put wrote its shard to the promoted store before it met the fence. The role is now read first too.
+- A push that is missing in the catalog alone has no decision in its stream. If it was abandoned, or no copy was left,
+  its successors waited forever: the abandonment of a lost file is only a deletion record. The owner now logs an
+  abandonment in order, and restates a push whose satellite has heard its outcome. `abandon --lost` takes only logged losses.
+  The first attempt read `is_deleted` from the catalog's memory, which never has it for a push.
+- `archive format` beside a restored primary made the newer, complete mirror incomplete. It now compares the logs first.
 
 ## Not done
 
 - The simulator combines a mirror with no restore or expiry, and a promotion with no damage of the primary. A trial with
   expiry stalled in 37 of 160 histories: in those that were read, the mirror had records that the accepted primary lacked,
   so releases waited for an operator to promote it or to attach an empty one.
-- Gateways that kept their disks list a push as `failed` until it is published again, and `abandon --lost` would take it.
+- Gateways that kept their disks list a push as `failed` until it is published again.
 - `archive copy` keeps its own planning of deletions for a full or damaged destination (`file_copy.cpp`). A mirror needs
   none, because it stops at the first file that it cannot copy, and a backup must continue.

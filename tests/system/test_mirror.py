@@ -337,3 +337,15 @@ def test_deletion_behind_a_damaged_unmirrored_file_fails_on_every_gateway(cluste
             "is corrupt"
             in cluster.run_command(gateway, "rm", file["id"], expected_status=1, timeout=8).stderr
         )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a replaced mirror gets no record of that"
+)
+@on_directory_stores
+def test_replaced_mirror_is_not_promoted(cluster):
+    cluster.attach_mirror(cluster.primary, cluster.mirror)
+    cluster.attach_mirror(cluster.primary, Store(cluster.directory / "replacement", None))
+    cluster.configure_stores(cluster.mirror)
+    if cluster.run_tool("archive", "promote", expected_status=None).returncode == 0:
+        pytest.fail("promote accepted the replaced mirror")
