@@ -310,6 +310,9 @@ def test_dashboard_works_over_tls_and_tells_a_restricted_token_that_streams_are_
     click_button(browser, "model.pt")
     wait_until(lambda: transfer["sha256"] in get_text(browser, "dialog"))
     assert "s3://" in get_text(browser, "dialog")
+    metrics = send_request(open_connection(tls_cluster, "archive-1"), "GET", "/metrics")[1].decode()
+    assert 'obt_checkpoint_age_seconds{group="",node="sat-01",stream=""}' in metrics
+    assert 'stream="checkpoints"' not in metrics
 
     options = create_token(tls_cluster, "archive-1", "other", "--role", "read", "--stream-prefix", "other")
     browser.get(f"{url.partition('#')[0]}#token={options['env']['OBT_TOKEN']}")
