@@ -54,7 +54,7 @@ class ThreadedLinkLayer final : public LinkLayer {
   }
 
   void send_introduction(NodeId peer, Bytes introduction) override {
-    introduction.insert(introduction.begin(), kIntroductionFirstByte);
+    introduction.insert(introduction.begin(), kIntroductionPrefix.begin(), kIntroductionPrefix.end());
     post_call(peer, [peer, datagram = std::move(introduction)](ShardRunner& runner) {
       runner.send_datagram(peer, datagram);
     });

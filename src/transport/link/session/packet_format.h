@@ -14,7 +14,8 @@ inline constexpr std::uint8_t kBeaconFirstByte = kBeaconNibble << 4 | kWireVersi
 // A node without crosslinks discards both. It would take any orbital node that it understood for a station.
 inline constexpr std::uint8_t kCrosslinkBeaconFirstByte = 2 << 4 | kWireVersion;
 inline constexpr std::uint8_t kRelayedUplinkFirstByte = 3 << 4 | kWireVersion;
-inline constexpr std::uint8_t kIntroductionFirstByte = 3 << 4 | 0xF;  // Of every wire version.
+// Of every wire version. Noise that lacks it counts as an invalid packet.
+inline constexpr std::array<std::uint8_t, 4> kIntroductionPrefix{3 << 4 | 0xF, 'o', 'b', 't'};
 inline constexpr std::size_t kShortHeaderBytes = 4;
 inline constexpr std::size_t kAuthenticationTagBytes = Aes256Gcm::kTagBytes;
 inline constexpr std::size_t kPacketOverheadBytes = kShortHeaderBytes + kAuthenticationTagBytes;

@@ -13,6 +13,11 @@ constexpr Duration kDeliveredOutcomeDelay = 20ms;  // Nothing waits for it, so i
 constexpr Duration kIntroductionInterval = 1ms;
 constexpr Duration kIntroductionBurstDuration = 100ms;
 
+bool is_introduction(ByteView datagram) {
+  return datagram.size() >= kIntroductionPrefix.size() &&
+         std::ranges::equal(datagram.first(kIntroductionPrefix.size()), kIntroductionPrefix);
+}
+
 }  // namespace
 
 ShardRunner::ShardRunner(const LinkEnvironment& environment, std::size_t thread_index, EngineHandle& engine)
@@ -33,12 +38,12 @@ ShardRunner::ShardRunner(const LinkEnvironment& environment, std::size_t thread_
 
 void ShardRunner::handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) {
   if (is_engine_overloaded(batch)) return;
-  if (datagram_size == 0 || batch.empty() || batch[0] != kIntroductionFirstByte) {
+  if (datagram_size == 0 || !is_introduction(batch)) {
     shard_->handle_datagrams(source, batch, datagram_size);
   } else {
     visit_datagrams(batch, datagram_size, [&](ByteView datagram) {
-      datagram[0] == kIntroductionFirstByte ? pass_introduction(datagram)
-                                            : shard_->handle_datagrams(source, datagram, datagram.size());
+      is_introduction(datagram) ? pass_introduction(datagram)
+                                : shard_->handle_datagrams(source, datagram, datagram.size());
     });
   }
   const std::lock_guard lock(status_mutex_);
@@ -48,9 +53,10 @@ void ShardRunner::handle_datagrams(SourceAddress source, ByteView batch, std::si
 void ShardRunner::pass_introduction(ByteView datagram) {
   if (introduction_time_ > loop_.get_time() + kIntroductionBurstDuration) return;
   introduction_time_ = std::max(introduction_time_, loop_.get_time()) + kIntroductionInterval;
-  deliver_data(datagram.size(), [this, copy = Bytes(datagram.begin() + 1, datagram.end())] {
-    engine_.client.handle_introduction(copy);
-  });
+  deliver_data(datagram.size(),
+               [this, copy = Bytes(datagram.begin() + kIntroductionPrefix.size(), datagram.end())] {
+                 engine_.client.handle_introduction(copy);
+               });
 }
 
 // The peer repeats a packet that is dropped here. Reports get a further allowance, which keeps contacts open.
