@@ -19,6 +19,7 @@ constexpr int kCongestionRoundTrips = 4;
 constexpr Duration kProbeLinkTime = 500ms;  // At the congested rate.
 constexpr std::uint64_t kMinimumProbeBytes = 64 * kKibibyte;
 constexpr std::uint64_t kMaximumProbeBytes = 2 * kMebibyte;
+constexpr Duration kMinimumProbeTime = 20ms;  // A shorter burst says nothing about a sustained rate.
 constexpr Duration kMinimumProbeInterval = 8s;
 constexpr Duration kMaximumProbeInterval = 64s;
 constexpr std::uint64_t kRequiredRateRatio = 4;
@@ -161,6 +162,7 @@ void GatewayHandover::probe_link(NodeId peer, GatewayComparison comparison) {
   prober_.measure_rate(peer, size_bytes, [this, peer, comparison](BitRate rate) mutable {
     if (context_.is_gateway(peer) && !has_backlog(flows_.get_flow(comparison.gateway))) return;
     comparison.step = Step::kResult;
+    rate = std::min(rate, compute_rate(kMaximumProbeBytes, kMinimumProbeTime));
     if (std::exchange(comparison.rate, rate).bits_per_second < rate.bits_per_second / kRequiredRateRatio)
       router_.send_message(context_.is_gateway(peer) ? peer : comparison.gateway, comparison);
   });
