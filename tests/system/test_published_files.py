@@ -227,7 +227,6 @@ def test_cursor_of_a_replaced_gateway_skips_no_event(cluster, tmp_path):
         return [json.loads(line) for line in output.splitlines()]
 
     cluster.publish_file("a")
-    # A new gateway does not learn of old refusals.
     push_path(cluster, tmp_path / "a", "--deadline", "0", "--if-infeasible", "refuse", expected_status=3)
     wait_until(lambda: len(list_events(0)) == 2)
     cursors = [event["cursor"] for event in list_events(0)]
@@ -235,8 +234,9 @@ def test_cursor_of_a_replaced_gateway_skips_no_event(cluster, tmp_path):
     cluster.start_nodes("archive-1")
     for name in "bc":
         cluster.publish_file(name)
-    list_events(cursors[1], expected_status=1)
-    assert [event["name"] for event in list_events(cursors[0])] == ["b", "c"]
+    assert [event["state"] for event in list_events(cursors[0])] == ["refused", "visible", "visible"]
+    assert [event["name"] for event in list_events(cursors[1])] == ["b", "c"]
+    list_events(cursors[1] ^ 1, expected_status=1)  # It follows as many events, but other ones.
 
 
 @on_directory_store

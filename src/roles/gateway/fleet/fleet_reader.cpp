@@ -64,6 +64,19 @@ void FleetReader::localize_status(TransferStatus& status) const {
     status.path = format_visible_path(context_.cluster, status);
 }
 
+// A gateway that lags behind the log can report the owner's outcome, and then become the owner itself.
+void FleetReader::retain_outcome(TransferStatus& status) {
+  if (!is_final(status.state)) {
+    if (const auto outcome = unread_outcomes_.find(status.id); outcome != unread_outcomes_.end())
+      status = outcome->second;
+  } else if (catalog_.has_final_status(status.id)) {
+    unread_outcomes_.erase(status.id);
+  } else if (const auto known = catalog_.find_status(status.id); known && !is_final(known->state)) {
+    if (unread_outcomes_.size() == kMaximumRecentNodeCount) unread_outcomes_.erase(unread_outcomes_.begin());
+    unread_outcomes_[status.id] = status;
+  }
+}
+
 void FleetReader::find_transfers(const TransferLookup& lookup, const Callback<TransferSearch>& callback) {
   if (lookup.ids.empty()) return callback({});
   NodeId node = kNoNode;
@@ -111,6 +124,7 @@ RpcResult<TransferSearch> FleetReader::merge_lookups(Results<TransferLookup> res
       if (!is_new && get_precedence(transfer) > get_precedence(known->second)) known->second = transfer;
     }
   }
+  for (auto& [id, transfer] : search.transfers) retain_outcome(transfer.status);
   if (search.transfers.empty()) {
     std::vector<NodeId> gateways = context_.cluster.list_nodes(Role::kArchive);
     std::erase_if(gateways, [this](NodeId gateway) {
@@ -178,7 +192,7 @@ void FleetReader::request_pages(const std::shared_ptr<Listing>& listing) {
   });
 }
 
-void FleetReader::add_page(Listing& listing, NodeId gateway, RpcResult<StatusPage> result) const {
+void FleetReader::add_page(Listing& listing, NodeId gateway, RpcResult<StatusPage> result) {
   StatusPage& page = result.reply;
   append_warning(listing.page.warning,
                  result.error ? explain_omission(context_.get_name(gateway), *result.error) : page.warning);
@@ -191,6 +205,7 @@ void FleetReader::add_page(Listing& listing, NodeId gateway, RpcResult<StatusPag
   }
   for (TransferStatus& status : page.statuses) {
     if (gateway != context_.self) localize_status(status);
+    retain_outcome(status);
     const TransferId id = status.id;
     listing.matches.try_emplace(listing.matches.end(), id, std::move(status));
   }

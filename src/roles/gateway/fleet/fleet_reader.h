@@ -88,7 +88,8 @@ class FleetReader {
   RpcResult<TransferSearch> merge_lookups(Results<TransferLookup> results);
   void start_listing(Listing listing);
   void request_pages(const std::shared_ptr<Listing>& listing);
-  void add_page(Listing& listing, NodeId gateway, RpcResult<StatusPage> result) const;
+  void add_page(Listing& listing, NodeId gateway, RpcResult<StatusPage> result);
+  void retain_outcome(TransferStatus& status);
   void localize_status(TransferStatus& status) const;
 
   const NodeContext& context_;
@@ -97,6 +98,7 @@ class FleetReader {
   const Catalog& catalog_;
   const std::function<void(TransferStatus&)> apply_commands_;
   std::map<TransferId, NodeId> recent_nodes_;  // Of single lookups, so that a wait asks only the owner.
+  std::map<TransferId, TransferStatus> unread_outcomes_;  // Reported, while the catalog has them as pending.
 };
 
 }  // namespace obt
