@@ -87,3 +87,16 @@ def test_standby_follows_a_stream_until_its_request_is_removed(chain):
         ("sat-01", ("list",), "call an archive node"),
     ):
         assert message in chain.run_command(node, "standby", *arguments, expected_status=1).stderr
+
+
+def test_standby_returns_to_the_previous_checkpoint_when_the_newest_is_deleted(chain):
+    chain.run_json(
+        "archive-1", "standby", "set", "sat-01/job", "--to", "sat-01", "--stream", "standby", "--keep", 1
+    )
+    for name in ("good", "diverged", "diverged-again"):
+        (chain.directory / name).write_text(name)
+        push = chain.run_json("sat-01", "push", chain.directory / name, "--stream", "job", "--wait")
+        wait_until(lambda name=name: list_inbox_files(chain, "sat-01") == [name])
+        if name != "good":
+            chain.run_json("archive-1", "rm", push["id"])
+            wait_until(lambda: list_inbox_files(chain, "sat-01") == ["good"])

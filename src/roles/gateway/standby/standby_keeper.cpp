@@ -12,6 +12,15 @@ constexpr Duration kIdleReviewInterval = 5s;  // Without rules.
 constexpr Duration kRefusalRetryInterval = 10min;
 constexpr std::size_t kExaminedPullCount = 32;
 
+// Whether the standby has received another checkpoint since `pull` ended. Ids depend on the gateways' clocks,
+// and a new disk can repeat sequence numbers, so both must agree.
+bool is_superseded(const TransferStatus& pull, std::span<const TransferStatus> pulls) {
+  return is_final(pull.state) && std::ranges::any_of(pulls, [&](const TransferStatus& other) {
+           return other.state == TransferState::kVisible && other.name != pull.name && other.id > pull.id &&
+                  other.sequence > pull.sequence;
+         });
+}
+
 }  // namespace
 
 StandbyKeeper::StandbyState StandbyKeeper::read_state(const std::string& node_name,
@@ -69,7 +78,8 @@ JobAttempt StandbyKeeper::prepare_review() {
 }
 
 // A pull that has begun is finished first. Otherwise a standby whose link is slower than the job would never
-// get a checkpoint.
+// get a checkpoint. A superseded checkpoint is the newest again after `obt rm` or a change of the source, and
+// is then pulled under a new idempotency key.
 void StandbyKeeper::update_standby(const StandbyStream& standby, const StandbyState& state) try {
   if (!state.newest_push) return;
   const std::string object = format_file_key(*state.newest_push);
@@ -77,8 +87,11 @@ void StandbyKeeper::update_standby(const StandbyStream& standby, const StandbySt
   const auto log_error = [](const Error& error) {
     spdlog::warn("event=standby_delayed error=\"{}\"", error.what());
   };
+  TransferId superseded_id;
   for (const TransferStatus& pull : state.pulls) {
-    if (pull.name == object) {
+    if (pull.name == object && is_superseded(pull, state.pulls)) {
+      superseded_id = std::max(superseded_id, pull.id);
+    } else if (pull.name == object) {
       const bool may_repeat = pull.reason.code == ReasonCode::kLostWithDisk ||
                               (pull.state == TransferState::kRefused &&
                                context_.get_wall_time() - *pull.final_time > kRefusalRetryInterval);
@@ -89,15 +102,15 @@ void StandbyKeeper::update_standby(const StandbyStream& standby, const StandbySt
     }
   }
   const StandbyRule& rule = rules_.get_rules().at(standby);
-  gateway_.submit_pull(
-      standby.node,
-      {.stream = standby.stream,
-       .name = object,
-       .priority = rule.priority,
-       .idempotency_key = fmt::format("standby-{}-{}", to_string(state.newest_push->id), standby.stream),
-       .token_name = rule.token_name,
-       .kept_file_count = rule.kept_count},
-      ignore_status, log_error);
+  gateway_.submit_pull(standby.node,
+                       {.stream = standby.stream,
+                        .name = object,
+                        .priority = rule.priority,
+                        .idempotency_key = fmt::format("standby-{}-{}-{}", to_string(state.newest_push->id),
+                                                       to_string(superseded_id), standby.stream),
+                        .token_name = rule.token_name,
+                        .kept_file_count = rule.kept_count},
+                       ignore_status, log_error);
 } catch (const Error& error) {  // The next review tries again.
   spdlog::warn("event=standby_delayed error=\"{}\"", error.what());
 }
