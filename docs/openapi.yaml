@@ -211,7 +211,7 @@ paths:
                       time: {type: string, format: date-time}
                       plan_version: {type: integer, format: int64}
                       is_catching_up: {type: boolean, description: "The node has not read all of the archive's records, so the list may be outdated."}
-                      warning: {type: string, description: Why the list omits pulls of data sets.}
+                      warning: {type: string, description: Why the list may omit transfers.}
                       problems: {type: array, description: "Each has `kind`, `severity`, `count` and `examples`."}
                       nodes: {type: array, description: "On the first page. Each has `name`, `role`, `state` and `has_current_fleet`, and once it has reported `version`, `fleet_version`, `key_id`, `public_keys_id`, `plan_version`, `has_current_plan` and `report_time`."}
                       storage: {type: object, description: "`capacity_bytes`, `used_bytes`, `evictable_bytes`"}

@@ -135,9 +135,32 @@ TEST_P(SimulatedPartitionTest, QueryThatMeetsAPausedOwnerIsAnsweredByTheStandby)
   add_pass(kStation, 20s, 22s);
   scenario.events = {{5s, kPause, owner, 10s}};
   list_statuses(6s, last_gateway);
+  list_statuses(19s, last_gateway);
   expect_all_visible();
   EXPECT_EQ(pages.at(0).statuses.size(), 1);
-  EXPECT_EQ(pages.at(0).warning, "");
+  EXPECT_EQ(
+      pages.at(0).warning,
+      fmt::format("archive-{} is unreachable, and may know newer transfers or states", owner - kArchive + 1));
+  EXPECT_EQ(pages.at(1).warning, "");
+}
+
+// A gateway can learn an outcome before an owner that has restarted or has just taken over.
+TEST_P(SimulatedPartitionTest, ListingKeepsAnOutcomeThatTheOwnerHasYetToRead) {
+  add_pull(3s, last_gateway);
+  simulation_case.must_drain = false;
+  scenario.duration = 8s;
+  scenario.drain = 0s;
+  list_statuses(5s, third_gateway);
+  actions.emplace_back(6s, third_gateway, [this](Engine& engine) {
+    TransferStatus status = pages.at(0).statuses.at(0);
+    status.state = TransferState::kAbandoned;
+    status.final_time = get_creation_time(status.id);
+    engine.get_catalog().set_status(status);
+  });
+  list_statuses(7s, third_gateway);
+  run_simulation(simulation_case, options);  // The checker would reject the outcome, which has no request.
+  EXPECT_EQ(pages.at(0).statuses.at(0).state, TransferState::kQueued);
+  EXPECT_EQ(pages.at(1).statuses.at(0).state, TransferState::kAbandoned);
 }
 
 // The owner stops before the request, during its append or before its reply. It may wake with the request.

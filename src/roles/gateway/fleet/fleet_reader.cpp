@@ -20,6 +20,23 @@ std::string explain_omission(const std::string& gateway_name, const Error& error
   return fmt::format("the transfers of the orbital nodes of {} are omitted: {}", gateway_name, error.what());
 }
 
+// A gateway that has taken over cannot tell whether the former owner has stopped, or still accepts transfers.
+std::string explain_silent_owners(const NodeContext& context, const PeerTable& peers,
+                                  const std::vector<NodeId>& orbital_nodes) {
+  std::set<NodeId> silent_owners;
+  for (const NodeId node : orbital_nodes) {
+    const NodeId owner = peers.select_gateway(node);
+    for (const NodeId gateway : peers.get_gateway_ranking(node)) {
+      if (gateway == owner) break;
+      if (gateway != context.self && !peers.is_open(gateway) && !context.policy->is_decommissioned(gateway))
+        silent_owners.insert(gateway);
+    }
+  }
+  if (silent_owners.empty()) return "";
+  return format_node_names(context, std::vector(silent_owners.begin(), silent_owners.end())) +
+         " is unreachable, and may know newer transfers or states";
+}
+
 // The other gateway has read its clock between start_time and end_time of this gateway's.
 void convert_summary_times(FleetOverview& overview, WallTime start_time, WallTime end_time) {
   const Duration offset = overview.time - std::clamp(overview.time, std::min(start_time, end_time), end_time);
@@ -57,8 +74,11 @@ FleetReader::Assignments FleetReader::assign_nodes(bool excludes_self) const {
   return assignments;
 }
 
-// The other gateway may have mounted the store elsewhere, and may have yet to read the last command.
+// The other gateway may have mounted the store elsewhere, and may have yet to read the last command, or an
+// outcome that this gateway has already reported.
 void FleetReader::localize_status(TransferStatus& status) const {
+  if (!is_final(status.state) && catalog_.has_final_status(status.id))
+    status = catalog_.find_status(status.id).value_or(status);
   if (!is_final(status.state)) apply_commands_(status);
   if (status.state == TransferState::kVisible && !status.path.empty())
     status.path = format_visible_path(context_.cluster, status);
@@ -151,6 +171,11 @@ void FleetReader::start_listing(Listing listing) {
   const auto named_node = std::ranges::find(context_.cluster.nodes, query.node_name, &NodeConfig::name);
   const bool is_for_one_node =
       named_node != context_.cluster.nodes.end() && named_node->role == Role::kOrbital;
+  if (listing.kind == ListingKind::kTransfers) {
+    listing.page.warning = explain_silent_owners(
+        context_, peers_,
+        is_for_one_node ? std::vector{named_node->id} : context_.cluster.list_nodes(Role::kOrbital));
+  }
   std::erase_if(assignments, [&](const auto& item) {
     return is_for_one_node ? std::ranges::count(item.second.nodes, named_node->id) == 0
                            : item.second.nodes.empty() && !item.second.is_requester;
