@@ -248,17 +248,19 @@ def test_unmirrored_push_is_abandoned_only_by_id_and_its_stream_continues(cluste
     start_with_mirror(cluster)
     cluster.publish_file("first")
     cluster.mirror.stop_serving()
-    transfers = cluster.wait_for_publication("second", "third", "fourth")
+    transfers = cluster.wait_for_publication("second", "third", "fourth", "fifth", "sixth")
     wait_for_state_on_gateways(cluster, transfers[-1], "visible")
     cluster.kill_nodes("sat-01")
     promote_with_kept_disks(cluster)
     wait_for_state_on_gateways(cluster, transfers[1], "failed")
     assert cluster.run_json(gateway, "abandon", "--lost")["file_count"] == 0
-    cluster.run_command(gateway, "abandon", transfers[1]["id"])
+    for index in (1, 3, 4):  # No manifest names the first of two consecutive ones.
+        wait_for_state_on_gateways(cluster, transfers[index], "failed")
+        cluster.run_command(gateway, "abandon", transfers[index]["id"])
     cluster.start_nodes("sat-01")
-    cluster.publish_file("fifth")
+    cluster.publish_file("seventh")
     wait_for_state_on_gateways(cluster, transfers[1], "abandoned")
-    wait_until(lambda: cluster.list_files() == {1: "first", 2: "second", 4: "fourth", 5: "fifth"})
+    wait_until(lambda: cluster.list_files() == {1: "first", 2: "second", 4: "fourth", 7: "seventh"})
 
 
 @on_directory_stores

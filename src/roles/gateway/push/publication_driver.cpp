@@ -200,8 +200,20 @@ void PublicationDriver::track_missing_push(const TransferId& id) {
 
 // Gives the stream a decision for an abandoned push, if a successor waits for one.
 void PublicationDriver::abandon_missing_push(const TransferId& id) {
-  const std::optional<MissingPush> missing = publisher_->find_missing_push(id);
+  std::optional<MissingPush> missing = publisher_->find_missing_push(id);
   if (!missing || !is_owner(missing->manifest.orbital_node)) return;
+  // Its predecessor may be abandoned too, and then only the catalog has that id.
+  if (const std::optional<TransferStatus> push = catalog_.find_status(id); push && push->sequence > 1) {
+    const CatalogPage page = catalog_.list_statuses({.node_name = push->node_name,
+                                                     .direction = Direction::kPush,
+                                                     .stream = push->stream,
+                                                     .sequence = push->sequence - 1});
+    const ChainPosition& position = missing->manifest.position;
+    for (const TransferStatus& earlier : page.statuses) {
+      if (earlier.position.chain == position.chain && earlier.position.index + 1 == position.index)
+        missing->manifest.predecessor = earlier.id;
+    }
+  }
   publisher_->add_manifest(missing->manifest);
   publisher_->request_abandonment(id);
 }
