@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from command_support import hash_file
 from lab_support import Cluster, wait_until, write_scenario, write_table
+from mixed_cluster import MixedCluster, requires_old_release
 from test_compression import write_checkpoint
 
 
@@ -100,3 +101,58 @@ def test_standby_returns_to_the_previous_checkpoint_when_the_newest_is_deleted(c
         if name != "good":
             chain.run_json("archive-1", "rm", push["id"])
             wait_until(lambda: list_inbox_files(chain, "sat-01") == ["good"])
+
+
+class StaleInboxError(Exception):
+    """A standby's inbox does not have the expected files."""
+
+
+@pytest.mark.xfail(strict=True, raises=StaleInboxError, reason="a standby deletes only after a restore")
+def test_standby_follows_its_source_with_storage_for_only_the_kept_files(tmp_path):
+    scenario = write_scenario(tmp_path / "scenario", node_settings={"sat-01": 'storage_bytes = "3500kB"'})
+    cluster = Cluster(scenario, tmp_path / "output")
+
+    def has_restored_or_stalled(name):
+        transfers = cluster.run_json("sat-01", "status", "--stream", "standby")["transfers"]
+        is_stalled = any("waiting for storage" in pull["reason"] for pull in transfers)
+        return is_stalled or name in list_inbox_files(cluster, "sat-01")
+
+    try:
+        cluster.run_json("archive-1", "standby", "set", "sat-01/job", "--to", "sat-01", "--stream", "standby")
+        for name in ("a", "b", "c"):
+            (tmp_path / name).write_bytes(os.urandom(1_000_000))
+            cluster.run_json("sat-01", "push", tmp_path / name, "--stream", "job", "--wait")
+            wait_until(lambda name=name: has_restored_or_stalled(name))
+        if "c" not in list_inbox_files(cluster, "sat-01"):
+            raise StaleInboxError
+    finally:
+        cluster.stop_processes()
+
+
+@requires_old_release
+@pytest.mark.xfail(
+    strict=True, raises=StaleInboxError, reason="release 0.4.0 does not mark a standby's files"
+)
+def test_upgraded_standby_deletes_its_earlier_checkpoints(tmp_path):
+    cluster = MixedCluster(tmp_path)
+
+    def restore_file(name):
+        cluster.publish_file(name)
+        wait_until(lambda: name in list_inbox_files(cluster, "sat-01"))
+
+    try:
+        cluster.start_nodes(*cluster.nodes)
+        cluster.upgrade_nodes("archive-1", "gs-01")
+        cluster.run_json(
+            "archive-1", "standby", "set", "sat-01/s", "--to", "sat-01", "--stream", "standby", "--keep", 1
+        )
+        restore_file("a")
+        wait_until(lambda: cluster.run_json("archive-1", "status")["counts"]["visible"] == 2)
+        cluster.upgrade_nodes("sat-01")
+        restore_file("b")
+        restore_file("c")
+        wait_until(lambda: "b" not in list_inbox_files(cluster, "sat-01"))
+        if list_inbox_files(cluster, "sat-01") != ["c"]:
+            raise StaleInboxError
+    finally:
+        cluster.kill_nodes(*cluster.processes)
