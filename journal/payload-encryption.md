@@ -94,3 +94,28 @@ A satellite that is replaced by one of 0.4.0 therefore loses its prefetching.
 - A test replaces the whole key directory after a satellite has lost its disk, and expects its pending push. So a gateway keeps every payload key that it has loaded.
 - `ArchiveOutageCausesNoResendAroundAnUnconfiguredThinBackhaul` began to fail. It had passed by its seed: 15 of 40 seeds failed with encryption, and 15 without. One cause was
   that nobody acknowledges a file that another station has delivered meanwhile. Counting delivered bytes leaves 11 and 12, whose cause I have not found.
+
+## Independent review by a model
+
+A model that had written none of it read the cipher, its call sites and the fleet document, and then used both on real processes. This is no audit by a cryptographer.
+
+| Finding | Shown by | State |
+|---|---|---|
+| A satellite that had the payload key only from the fleet document lost it with its disk, and **pushed plaintext**, or used a replaced key. A station could prolong that by withholding the document, or by replaying an earlier one. | Plaintext on a station's disk | Fixed: `fleet_state` keeps the key and its version. |
+| `fleet apply` from a backup of the key directory **reinstated a stolen node key**. The same held for a payload key, and for a removed node with an earlier key. | The former key forwarded a push again. | Fixed: the document lists former keys, and the command refuses them. |
+| A custodian computed its stored CRC in a second pass after the verification. A bit that flipped between the two got a valid checksum, which the second copy inherited, so the satellite could evict the only intact bytes. The SHA-256 chain used to catch that. | Reading, and a unit test | Fixed: the record must yield the received checksum. |
+| After the first apply, `keygen` did not rewrite the list of a node with a new id, which then could not start. | A replacement under the same name | Fixed. |
+| A gateway serves pulls as plaintext while its only report of a satellite is from 0.4.0. Stations relay reports, so they can withhold a new one, and by the code can replay an old one to a gateway that has none. | Plaintext on a station's disk, with a stale report | Open. Always encrypting would cost satellites of 0.4.0 their prefetching. `doctor` names the satellite meanwhile. |
+| An outdated cluster file or a mistyped id removes a running node without a question. `--restore-key` brings it back, but its pushes on the ground are `recovered` by then. | A satellite and a station | Open. A removal should have to be named. |
+
+Found sound, by reading:
+
+- **Keystreams.** A push's secret is new for each process and id, the key depends on the payload's digest, and every source checks a segment against its state or its stored CRC before it encrypts.
+  The nonce does not cover a segment's start, so one payload with two segment sizes would reuse keystream. Pulls have one size, and `kPullSegmentBytes` now says why it must stay.
+  A changed visible file does reuse the keystream of the *states*, which shows the XOR of two SHA-256 states.
+- **Side channels.** Checksums cover only ciphertext, and only a source has parity. Restores and refusals omit slice states and member checksums.
+- **Wrapping.** It uses only the pair key of the request's own satellite, and `encryption` is in signed manifests and authenticated offers.
+- **Arm.** Its counter blocks equal those of x86.
+
+These recovered on real processes: different damaged bytes or states on two stations, after the satellite's disk was lost; a pending pull across two rotations and a wiped gateway; a push that only
+a station held, across a forced rotation and the replacement of the only gateway; the loss of every data directory after a rotation; and the procedure for a stolen gateway.

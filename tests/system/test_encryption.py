@@ -67,6 +67,10 @@ def read_published_file(fleet, push):
     return (fleet.store / fleet.get_status(push)["path"]).read_bytes()
 
 
+def list_nodes(fleet):
+    return fleet.run_json("archive-1", "status")["nodes"]
+
+
 def check_encryption(fleet):
     checks = fleet.run_json("archive-1", "doctor", expected_status=None)["checks"]
     return next((check for check in checks if check["check"] == "encryption"), {})
@@ -252,3 +256,23 @@ def test_old_satellite_continues_unencrypted_until_its_upgrade(mixed_fleet):
     assert not any(find_on_station(fleet, list_samples(pulled_contents[0])))
     fleet.start_nodes("sat-01")
     transfer_both_ways()
+
+
+@requires_old_release
+@pytest.mark.xfail(strict=True, reason="the gateway trusts a report that predates the satellite's upgrade")
+def test_outdated_report_does_not_turn_off_the_encryption_of_pulls(mixed_fleet):
+    fleet = mixed_fleet
+    fleet.upgrade_nodes("archive-1", "gs-01")
+    fleet.start_nodes("sat-01")
+    wait_until(lambda: any(node.get("encrypts_payloads") is False for node in list_nodes(fleet)))
+    fleet.kill_nodes("gs-01")
+    fleet.run_tool("keygen")
+    fleet.upgrade_nodes("sat-01")
+    fleet.kill_nodes("sat-01")
+    fleet.processes["archive-1"].send_signal(signal.SIGHUP)
+    wait_until(lambda: any(node.get("payload_key_ids") for node in list_nodes(fleet)))
+    fleet.start_nodes("gs-01")
+    content = os.urandom(300_000)
+    put_shard(fleet, content)
+    wait_for_station(fleet, request_pull(fleet, "shard"))
+    assert not any(find_on_station(fleet, list_samples(content)))

@@ -1,12 +1,14 @@
 """`obt fleet apply`, in a fleet whose nodes each have a cluster file and a key directory of their own."""
 
 import datetime
+import os
 import signal
 
 import pytest
 from archive_cluster import ArchiveCluster, copy_path, remove_path
 from lab_support import PLAN_HEADER, find_free_port, start_obt, wait_until
 from mixed_cluster import MixedCluster, requires_old_release
+from test_encryption import find_on_station, list_samples, push_content, read_published_file, wait_for_station
 
 
 class DeployedCluster(ArchiveCluster):
@@ -70,6 +72,12 @@ def list_nodes(cluster):
 
 def list_outdated_nodes(cluster):
     return [name for name, node in list_nodes(cluster).items() if not node["has_current_fleet"]]
+
+
+def reload_key_directory(cluster, node):
+    for path in (cluster.directory / "keys" / node).iterdir():
+        copy_path(path, cluster.get_machine_directory(node) / "keys" / node / path.name)
+    cluster.processes[node].send_signal(signal.SIGHUP)
 
 
 def rotate_keys(cluster, *options, silent_nodes=()):
@@ -194,14 +202,58 @@ def test_rotation_by_files_works_beside_the_document(cluster):
         wait_until(
             lambda option=option: cluster.run_tool("keygen", option, expected_status=None).returncode == 0
         )
-        for node, process in cluster.processes.items():
-            for path in (cluster.directory / "keys" / node).iterdir():
-                copy_path(path, cluster.get_machine_directory(node) / "keys" / node / path.name)
-            process.send_signal(signal.SIGHUP)
+        for node in cluster.processes:
+            reload_key_directory(cluster, node)
         apply_fleet(cluster)
         cluster.publish_file(option.lstrip("-"))
     wait_until(lambda: not list_outdated_nodes(cluster))
     assert not old_key_ids & {node["key_id"] for node in list_nodes(cluster).values()}
+
+
+def test_satellite_still_encrypts_after_it_has_lost_the_document_with_the_payload_key(tmp_path):
+    cluster = DeployedCluster(tmp_path, None)
+    try:
+        cluster.remove_payload_key()
+        cluster.start_nodes(*cluster.nodes)
+        cluster.run_tool("keygen")
+        reload_key_directory(cluster, "archive-1")
+        wait_until(lambda: apply_fleet(cluster) and list_nodes(cluster)["sat-01"].get("encrypts_payloads"))
+        wait_until((cluster.get_machine_directory("sat-01") / "keys/sat-01/fleet_state").exists)
+        cluster.kill_nodes("gs-01", "archive-1")
+        cluster.wipe_node("sat-01")
+        cluster.start_nodes("sat-01")
+        content = os.urandom(300_000)
+        push = push_content(cluster, content)
+        cluster.start_nodes("gs-01")
+        wait_for_station(cluster, push)
+        assert not any(find_on_station(cluster, list_samples(content)))
+        cluster.start_nodes("archive-1")
+        assert read_published_file(cluster, push) == content
+    finally:
+        cluster.kill_nodes(*cluster.processes)
+
+
+def test_satellite_is_replaced_under_its_name_with_its_key_directory(cluster):
+    apply_fleet(cluster)
+    cluster.publish_file("a")
+    cluster.wipe_node("sat-01")
+    remove_path(cluster.get_machine_directory("sat-01"))
+    cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace("id = 1\n", "id = 2\n"))
+    cluster.run_tool("keygen")
+    apply_fleet(cluster)
+    cluster.kill_nodes("archive-1")
+    cluster.start_nodes("archive-1", "sat-01")
+    load_plan(cluster, ("sat-01", "gs-01"))
+    assert cluster.publish_file("b")["sequence"] == 2
+
+
+@pytest.mark.xfail(strict=True, reason="an absence from the cluster file is a removal")
+def test_outdated_cluster_file_removes_no_node(cluster):
+    outdated_text = cluster.cluster_file.read_text()
+    add_node(cluster, "sat-02", 2, "orbital")
+    apply_fleet(cluster)
+    cluster.cluster_file.write_text(outdated_text)
+    cluster.run_command("archive-1", "fleet", "apply", expected_status=1)
 
 
 def test_document_of_another_fleet_key_is_refused(cluster):

@@ -273,9 +273,11 @@ def mount_shared_disk(mount_disk, fleet, size_mebibytes):
     fleet.cluster_file.write_text(text.replace("data/archive-1", "disk/archive-1"))
 
 
-def test_gateway_does_not_spill_onto_its_own_disk(mount_disk, fleet, tmp_path):
-    fleet.remove_payload_key()  # Then only a spill needs the space twice.
-    mount_shared_disk(mount_disk, fleet, 110)
+@pytest.mark.parametrize("is_encrypted", [True, False])
+def test_gateway_does_not_spill_onto_its_own_disk(mount_disk, fleet, tmp_path, is_encrypted):
+    if not is_encrypted:
+        fleet.remove_payload_key()  # The file is then a link to its payload.
+    mount_shared_disk(mount_disk, fleet, 166 if is_encrypted else 110)  # A spill would be one copy more.
     fleet.start_nodes(*fleet.nodes)
     fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "file", 56 * MEBIBYTE)))
 

@@ -59,9 +59,11 @@ struct MemberDetails {
   PublicKey rotation_key{};            // The staged key, and after its activation the previous one.
   // A gateway's signatures of the fleet key, for nodes whose key directories predate that key.
   std::vector<Signature> endorsements;
+  std::vector<KeyId>
+      former_issued_key_ids;  // They may be stolen, and a backup of the key directory has them.
 
   OBT_FIELDS(links, retired_keys, issued_key, revocation_version, rotation_state, rotation_version,
-             rotation_key, endorsements)
+             rotation_key, endorsements, former_issued_key_ids)
 };
 
 // Signed parts stay encoded, so that their signatures survive the fields of a later release.
@@ -86,8 +88,9 @@ struct FleetHeader {
   FleetDigest ground_digest{};
   FleetDigest orbital_digest{};
   std::optional<PublicKey> payload_key;
+  std::vector<KeyId> former_payload_key_ids;
 
-  OBT_FIELDS(version, fleet_key, ground_digest, orbital_digest, payload_key)
+  OBT_FIELDS(version, fleet_key, ground_digest, orbital_digest, payload_key, former_payload_key_ids)
 };
 
 struct SignedFleetHeader {

@@ -37,7 +37,7 @@ class FleetEditor {
         remove_unlisted_member(node, {.issued_key = node.keys.front()});
     }
     FleetHeader& header = result_.document.header;
-    if (edit_.payload_key) header.payload_key = edit_.payload_key;
+    if (edit_.payload_key && edit_.payload_key != header.payload_key) replace_payload_key(header);
     if (result_.document.members != previous_.members || header.payload_key != previous_.header.payload_key) {
       header.version = version_;
       sign_fleet_document(result_.document, fleet_key_);
@@ -49,6 +49,18 @@ class FleetEditor {
   KeyReport get_report(NodeId node) const {
     const auto report = edit_.reports.find(node);
     return report == edit_.reports.end() ? KeyReport() : report->second;
+  }
+
+  void replace_payload_key(FleetHeader& header) const {
+    const KeyId key_id = derive_key_id(*edit_.payload_key);
+    if (contains_value(header.former_payload_key_ids, key_id)) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  "the key directory is outdated: the fleet has replaced payload key {}. Use the current "
+                  "directory, or copy payload_keys from an archive node",
+                  format_hex(key_id));
+    }
+    if (header.payload_key) header.former_payload_key_ids.push_back(derive_key_id(*header.payload_key));
+    header.payload_key = edit_.payload_key;
   }
 
   // A node that has missed a key catches up from its peer's introduction. That fails for a node that has
@@ -123,6 +135,15 @@ class FleetEditor {
     const bool is_restored = edit_.restored_nodes.contains(node.id);
     const bool is_replaced = !contains_value(issued_keys, details.issued_key) &&
                              !contains_value(issued.retired_keys, details.issued_key);
+    if (const KeyId key_id = derive_key_id(issued_keys.front());
+        !is_restored && details.issued_key != issued_keys.front() &&
+        contains_value(details.former_issued_key_ids, key_id)) {
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          "the key directory is outdated: the fleet has replaced key {1} of {0}. Use the current "
+          "directory, or copy {0}'s from that node; or if the key was not stolen, pass --restore-key {0}",
+          node.name, format_hex(key_id));
+    }
     if (member.identity.is_removed && !is_replaced && !is_restored) {
       throw Error(
           ErrorCode::kInvalidArgument,
@@ -135,6 +156,8 @@ class FleetEditor {
         append_unique(details.retired_keys, key);
       if (is_replaced) details.retired_keys.clear();  // The former keys may be stolen.
       for (const PublicKey& key : issued_keys) std::erase(details.retired_keys, key);
+      if (details.issued_key != PublicKey{} && details.issued_key != issued_keys.front())
+        append_unique(details.former_issued_key_ids, derive_key_id(details.issued_key));
       details.issued_key = issued_keys.front();
       details.rotation_state = RotationState::kNone;
     }

@@ -148,8 +148,10 @@ class KeyDirectory {
     commit_files();
     const FleetDocument document = read_fleet_document(cluster_);
     std::vector<std::string> issued_lines, current_lines;  // By the index of the node.
+    std::set<NodeId> changed_ids;  // A node does not start with a list that has its key under another id.
     for (const NodeConfig& node : cluster_.nodes) {
       const std::vector<KeyRecord> secrets = read_secret_keys(cluster_, node);
+      if (secrets.front().node != node.id) changed_ids.insert(node.id);
       issued_lines.push_back(format_public_keys(node.id, secrets));
       const FleetMember* member = document.find_member(node.id);
       const bool has_rotated = member != nullptr && !member->identity.is_removed &&
@@ -172,7 +174,7 @@ class KeyDirectory {
         {{kPayloadKeyOwner, KeyState::kActive, KeyPair(payload_keys.front().key).get_public_key()}});
     for (const NodeConfig& node : cluster_.nodes) {
       const Path path = get_key_paths(cluster_, node).public_keys;
-      if (update == ListUpdate::kMissing && has_content(path)) continue;
+      if (update == ListUpdate::kMissing && has_content(path) && !changed_ids.contains(node.id)) continue;
       std::string text = first_lines;
       for (std::size_t index = 0; index < cluster_.nodes.size(); ++index) {
         const NodeConfig& peer = cluster_.nodes[index];

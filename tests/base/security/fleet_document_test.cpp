@@ -90,6 +90,32 @@ TEST_F(FleetDocumentTest, EveryChangedByteIsRejected) {
   }
 }
 
+TEST_F(FleetDocumentTest, OutdatedKeyDirectoryReinstatesNoReplacedKey) {
+  const auto is_outdated = ThrowsMessage<Error>(HasSubstr("is outdated"));
+  for (const PublicKey& key : {old_key, new_key}) {
+    edit.payload_key = key;
+    revise_document();
+  }
+  edit.payload_key = old_key;
+  EXPECT_THAT([&] { revise_document(); }, is_outdated);
+  edit.payload_key.reset();
+
+  key_seeds[kStation] = 9;
+  revise_document();
+  key_seeds[kStation] = 0;
+  EXPECT_THAT([&] { revise_document(); }, is_outdated);
+  const NodeConfig station = cluster.nodes[1];
+  cluster.nodes.erase(cluster.nodes.begin() + 1);
+  revise_document();
+  cluster.nodes.insert(cluster.nodes.begin() + 1, station);
+  EXPECT_THAT([&] { revise_document(); }, is_outdated);
+  edit.restored_nodes = {kStation};
+  revise_document();
+  edit.restored_nodes.clear();
+  EXPECT_THAT(revise_document().changed_names, IsEmpty());
+  EXPECT_THAT(get_member(kStation).identity.keys, ElementsAre(old_key));
+}
+
 TEST_F(FleetDocumentTest, RemovalCannotBeOmitted) {
   const FleetDocument base = document;
   cluster.nodes.erase(cluster.nodes.begin() + 1);

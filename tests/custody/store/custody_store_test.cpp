@@ -4,6 +4,7 @@
 #include "base/core/file_operations.h"
 #include "base/core/temporary_directory.h"
 #include "base/platform/posix_file_system.h"
+#include "custody/store/payload/segment_record.h"
 #include "custody/store/store_process.h"
 
 namespace obt {
@@ -121,6 +122,15 @@ TEST_P(CustodyStoreTest, RejectsCorruptDataAndConflictingDescriptors) {
   EXPECT_EQ(store->get_used_bytes(), 0);
   EXPECT_EQ(process->write_fragment(generate_payload(1, kFilePayloadBytes)), WriteOutcome::kDurable);
   EXPECT_EQ(process->write_fragment(generate_payload(1, kInlinePayloadBytes)), WriteOutcome::kCorrupt);
+}
+
+TEST(SegmentRecordTest, IsRefusedForCiphertextThatHasChangedSinceItsVerification) {
+  Fragment fragment = generate_payload(1, 2 * kSegment);
+  fragment.descriptor.is_encrypted = true;
+  fragment.checksums = compute_segment_checksums(fragment);
+  EXPECT_EQ(create_segment_records(fragment).size(), 2);
+  fragment.data.get_view().back() ^= 1;
+  EXPECT_THROW(create_segment_records(fragment), Error);
 }
 
 TEST_P(CustodyStoreTest, KeepsStoredBytesAndDropsBothSidesOfAChainBreak) {

@@ -27,9 +27,11 @@ class MembershipTest : public testing::Test {
   }
 
   SharedFleetDocument apply_cluster() {
-    const FleetEdit edit{cluster, [this](const NodeConfig& node) {
+    const FleetEdit edit{cluster,
+                         [this](const NodeConfig& node) {
                            return IssuedKeys{create_seeded_key_set(node.id, key_seeds[node.id]).own_keys};
-                         }};
+                         },
+                         payload_key};
     document = revise_fleet_document(document, edit, fleet_key).document;
     return std::make_shared<FleetDocument>(document);
   }
@@ -62,6 +64,7 @@ class MembershipTest : public testing::Test {
                                              {"archive", kGateway, Role::kArchive, "d:1", "d:2"}}};
   ClusterConfig cluster = file_cluster;
   std::map<NodeId, std::uint64_t> key_seeds;
+  std::optional<PublicKey> payload_key;
   KeyPair fleet_key{KeySeed{1}};
   FleetDocument document;
   SimulatedFileSystem disk{1};
@@ -129,6 +132,23 @@ TEST_F(MembershipTest, RevokedKeysStayRevokedAfterTheDataDirectoryIsLost) {
   EXPECT_TRUE(wiped.has_lost_document());
   EXPECT_TRUE(wiped.add_introduction(introduce_node(kStation, new_document)));
   EXPECT_EQ(list_keys(wiped, kSatellite, kStation), new_document->find_member(kStation)->identity.keys);
+}
+
+TEST_F(MembershipTest, PayloadKeyStaysAfterADiskLossAndAReplay) {
+  Membership membership = open_membership(kSatellite);
+  const SharedFleetDocument document_without_key = apply_cluster();
+  payload_key = KeyPair(KeySeed{2}).get_public_key();
+  const SharedFleetDocument document_with_former_key = apply_cluster();
+  payload_key = KeyPair(KeySeed{3}).get_public_key();
+  store_document(membership, apply_cluster());
+  disk.remove_path("/document-1");
+
+  Membership wiped = open_membership(kSatellite);
+  EXPECT_EQ(list_keys(wiped, kSatellite, kPayloadKeyOwner), std::vector{*payload_key});
+  for (const SharedFleetDocument& replayed : {document_without_key, document_with_former_key}) {
+    wiped.set_document(replayed, random);
+    EXPECT_EQ(list_keys(wiped, kSatellite, kPayloadKeyOwner), std::vector{*payload_key});
+  }
 }
 
 TEST_F(MembershipTest, ReplayedDocumentIsRefusedAlsoAfterARestart) {

@@ -22,6 +22,13 @@ SegmentRecord create_segment_record(const Fragment& fragment, std::size_t index)
   SegmentRecord record{.begin_state = fragment.get_state_at(offset),
                        .end_state = fragment.get_state_at(offset + segment.size()),
                        .data_crc = compute_crc32c(segment)};
+  // The next custodian's checksum derives from the record, so a change since the verification would spread.
+  if (fragment.descriptor.is_encrypted &&
+      compute_segment_checksum(offset, record.begin_state, record.end_state, record.data_crc) !=
+          fragment.checksums.at(index)) {
+    throw Error(ErrorCode::kIo, "the segment at offset {} of payload {} changed in memory", offset,
+                to_string(fragment.descriptor.id));
+  }
   record.record_crc = compute_record_crc(record, offset / segment_bytes);
   return record;
 }

@@ -17,7 +17,8 @@ constexpr int kRetryIdleFactor = 4;  // The retry of a damaged visible file read
 constexpr Duration kClaimCollectionDelay = 5s;
 constexpr Duration kTicketTimeout = 2s;
 constexpr Duration kFailureLifetime = 10s;
-// It depends on no plan or clock, so that every gateway describes a payload alike.
+// It depends on no plan or clock, so that every gateway describes a payload alike. Another size needs
+// another PayloadCipher key: two segments that end at one offset have one keystream.
 constexpr std::uint32_t kPullSegmentBytes = kMinimumSegmentBytes;
 constexpr Duration kDeviceErrorTime = 5s;  // By then, the outage of a whole store has another error code.
 

@@ -53,6 +53,7 @@ void Membership::discard_foreign_document() {
     introduced_members_.clear();
   }
   if (state_.fleet_key != document_->header.fleet_key) document_ = std::make_shared<FleetDocument>();
+  update_payload_key();
 }
 
 bool Membership::has_lost_document() const {
@@ -99,7 +100,15 @@ void Membership::set_document(SharedFleetDocument document, RandomSource& random
     const std::uint64_t version = member->details.revocation_version;
     if (version > 0) state_.revocation_versions[id] = std::max(state_.revocation_versions[id], version);
   }
+  update_payload_key();
   update_secret_keys(random);
+}
+
+void Membership::update_payload_key() {
+  const FleetHeader& header = document_->header;
+  if (header.payload_key == state_.payload_key || header.version < state_.payload_key_version) return;
+  state_.payload_key = header.payload_key;
+  state_.payload_key_version = header.version;
 }
 
 void Membership::update_secret_keys(RandomSource& random) {
@@ -213,8 +222,7 @@ KeySet Membership::resolve_keys(const ClusterConfig& cluster) const {
     (*overrides)[identity->id] =
         node == nullptr || node->is_removed || is_revoked ? std::vector<PublicKey>() : identity->keys;
   }
-  if (const std::optional<PublicKey>& key = document_->header.payload_key)
-    (*overrides)[kPayloadKeyOwner] = {*key};
+  if (state_.payload_key) (*overrides)[kPayloadKeyOwner] = {*state_.payload_key};
   keys.list_public_keys = [overrides, has_document = get_version() > 0,
                            list_file_keys = file_keys_.list_public_keys](NodeId id) {
     if (const auto entry = overrides->find(id); entry != overrides->end()) return entry->second;

@@ -64,14 +64,18 @@ class Membership {
     std::optional<PublicKey> fleet_key;
     std::map<std::uint64_t, KeySeed> secret_keys;         // Generated here, by rotation_version.
     std::map<NodeId, std::uint64_t> revocation_versions;  // Earlier keys of these members are not accepted.
+    // Of the latest document that has changed it. A station could withhold that one after a disk loss.
+    std::optional<PublicKey> payload_key;
+    std::uint64_t payload_key_version = 0;
 
     bool operator==(const State&) const = default;
-    OBT_FIELDS(fleet_key, secret_keys, revocation_versions)
+    OBT_FIELDS(fleet_key, secret_keys, revocation_versions, payload_key, payload_key_version)
   };
 
   void read_files();
   void discard_foreign_document();
   bool is_endorsed(const PublicKey& fleet_key, NodeId endorser, const Signature& endorsement) const;
+  void update_payload_key();
   void update_secret_keys(RandomSource& random);
   std::vector<KeyPair> select_own_keys() const;
 
