@@ -28,7 +28,7 @@ Bytes encode_bundle_bytes(const Fragment& fragment) {
 
 TEST(PayloadCipherTest, CounterModeEqualsOpenSsl) {
   SeededRandom random(1);
-  for (const std::size_t size_bytes : {1, 15, 16, 32, 255, 4097, 65'536}) {
+  for (const std::size_t size_bytes : {1, 15, 16, 32, 255, 256, 257, 4097, 8191, 8192, 65'535, 65'536}) {
     const auto key = random.draw_value<Aes256Ctr::Key>();
     const auto nonce = random.draw_value<Aes256Ctr::Nonce>();
     Bytes bytes = random.draw_bytes(size_bytes);
@@ -41,6 +41,9 @@ TEST(PayloadCipherTest, CounterModeEqualsOpenSsl) {
     Bytes expected(size_bytes);
     int count = 0;
     ASSERT_EQ(EVP_EncryptUpdate(context.get(), expected.data(), &count, bytes.data(), bytes.size()), 1);
+    Bytes output(size_bytes);
+    Aes256Ctr(key).transform_bytes(nonce, bytes, output);
+    EXPECT_EQ(output, expected) << "size_bytes=" << size_bytes;
     Aes256Ctr(key).transform_bytes(nonce, bytes, bytes);
     EXPECT_EQ(bytes, expected) << "size_bytes=" << size_bytes;
   }
