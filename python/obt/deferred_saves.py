@@ -5,16 +5,17 @@ import os
 import re
 import sys
 import threading
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from concurrent import futures
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from . import saves
 from .client import ObtError, print_message
-from .committer import log_failed_commit
+from .committer import GroupRank, log_failed_commit
 from .files import FileVersion, list_children, list_open_output_files
 from .history import parse_step_number
+from .pending_commits import PendingCommit
 from .ranks import Ranks, StoreRanks, has_job_crashed, mark_handled_exception
 from .saves import Save
 
@@ -25,7 +26,24 @@ _STEP_DIRECTORY_PATTERN = re.compile(
 )
 _EXIT_POLL_INTERVAL_S = 0.05
 
+
+class _Layout(NamedTuple):
+    """What one disk has of a checkpoint, without the numbers in its names."""
+
+    part_paths: list[str]
+    state_keys: set[object]
+    names: list[str]
+    written_names: list[str]
+
+
 _reported_names: set[str] = set()
+# Of this launch's previous checkpoint. The rank is None if this disk has committed nothing of it.
+_previous_layout: _Layout | None = None
+_previous_group_rank: GroupRank | None = None
+
+
+def _mask_numbers(names: Iterable[object]) -> list[str]:
+    return [re.sub(r"\d+", "0", str(name)) for name in names]
 
 
 def _find_checkpoint_path(path: Path) -> Path:
@@ -69,6 +87,7 @@ class DeferredSave(Save):
         super().begin()
         self._siblings_before = list_children(self.path.parent)
         self._ranks = StoreRanks.create(self._job_ranks)
+        self._pending_commit = PendingCommit(self._label)
 
     def includes_part(self, path: Path, state_keys: Collection[object]) -> bool:
         """Whether a save continues this checkpoint, and neither repeats it nor saves a later state."""
@@ -85,6 +104,8 @@ class DeferredSave(Save):
         try:
             if self._part_paths and (self._has_common_parent or not path.is_relative_to(self.path)):
                 self._job_ranks.run_step(lambda: self._include_sibling(path))
+            if self._is_leader() and (_previous_group_rank or not _previous_layout):
+                self._pending_commit.record_incomplete(self.path)
         except BaseException as error:
             write.set_exception(error)
             raise
@@ -92,6 +113,19 @@ class DeferredSave(Save):
         self._state_keys.update(state_keys)
         write.add_done_callback(lambda _: self._open_descriptor())
         return write
+
+    def record_written_part(self) -> None:
+        """After a kill, the checkpoint is committed if it has the previous one's layout."""
+        if not _previous_group_rank or self._writes[-1].done():
+            return
+        if any(write.exception() for write in self._writes[:-1]):
+            return
+        with contextlib.suppress(OSError):  # The earlier record remains, which reports the checkpoint.
+            files = self._list_files()
+            if self._read_layout() == _previous_layout:
+                self._pending_commit.record_complete(
+                    self.path, files, self._child_names, _previous_group_rank
+                )
 
     def end_part(self) -> None:
         if not threading.main_thread().is_alive():  # An exit handler can start no thread.
@@ -145,11 +179,25 @@ class DeferredSave(Save):
         } | self._files_before
         self._child_names = self._child_names | {path.name} if prefix and self._child_names else set()
 
+    def _read_layout(self) -> _Layout:
+        return _Layout(
+            _mask_numbers(self._part_paths),
+            set(self._state_keys),
+            sorted(_mask_numbers(self._list_files())),
+            sorted(_mask_numbers(self._list_written_files())),
+        )
+
+    def _lacks_last_parts(self) -> bool:
+        paths = _mask_numbers(self._part_paths)
+        previous_paths = _previous_layout.part_paths if _previous_layout else []
+        return len(paths) < len(previous_paths) and paths == previous_paths[: len(paths)]
+
     def _finish_after_end(self) -> None:
+        global _previous_layout, _previous_group_rank
         while not self._is_ended.wait(_EXIT_POLL_INTERVAL_S) and threading.main_thread().is_alive():
             pass
-        # The exception may have interrupted the writing of a further file.
-        is_interrupted = not self._is_ended.is_set() and has_job_crashed()
+        # An exception may have interrupted the writing of a further file, and sys.exit() a further part.
+        is_interrupted = not self._is_ended.is_set() and (has_job_crashed() or self._lacks_last_parts())
         self.end()
         self.wait_until_written()
         try:
@@ -157,13 +205,18 @@ class DeferredSave(Save):
                 is_whole = not is_interrupted and not any(write.exception() for write in self._writes)
                 if all(self._ranks.gather_values(is_whole)):
                     self._locate_files()
+                    layout = self._read_layout()
                     self.finish()
+                    _previous_layout, _previous_group_rank = layout, self._group_rank
                 elif self._is_leader():
-                    print_message(f"{self.path} is not committed: an exception has interrupted that save")
+                    print_message(
+                        f"{self.path} is not committed: an exception or the exit has interrupted it"
+                    )
         except (ObtError, OSError, RuntimeError) as error:  # torch raises the last for a lost connection.
             if self._is_leader():
                 log_failed_commit(ObtError(f"{self.path} is not committed: {error}"))
         finally:
+            self._pending_commit.delete_record()
             self._close_descriptor()
 
     def _locate_files(self) -> None:

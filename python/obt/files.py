@@ -87,15 +87,20 @@ def _list_prefixes(name: str) -> list[str]:
 
 
 def select_own_paths(
-    present_names: Collection[str], own_names: Iterable[str], written_names: Iterable[str]
+    present_names: Collection[str],
+    own_names: Iterable[str],
+    written_names: Iterable[str],
+    outdated_names: set[str],
 ) -> set[str] | None:
     """Returns paths that cover present_names, except the files and directories that only other disks wrote.
 
-    own_names are this disk's part of written_names. Returns None if no present file has to be omitted.
+    own_names are this disk's part of written_names. outdated_names are omitted too.
+    Returns None if no present file has to be omitted.
     """
     foreign_paths = {prefix for name in written_names for prefix in _list_prefixes(name)}
     foreign_paths.difference_update(*map(_list_prefixes, own_names))
     stale_names = {name for name in present_names if not foreign_paths.isdisjoint(_list_prefixes(name))}
+    stale_names |= outdated_names.intersection(present_names)
     if not stale_names:
         return None
     stale_paths = {prefix for name in stale_names for prefix in _list_prefixes(name)}

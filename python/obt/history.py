@@ -93,13 +93,13 @@ def create_next_label(last_label: StepLabel | None, run_id: str, job_step: int |
     )
 
 
-def _write_record(name: str, value: object) -> None:
+def write_record(name: str, value: object) -> None:
     temporary_path = get_settings().get_state_path(f"{uuid.uuid4().hex}.tmp")
     temporary_path.write_text(json.dumps(value, default=os.fspath))
     temporary_path.replace(get_settings().get_state_path(name))
 
 
-def _read_record(name: str) -> Any:
+def read_record(name: str) -> Any:
     try:
         return json.loads(get_settings().get_state_path(name).read_bytes())
     except (FileNotFoundError, ValueError):  # A power loss can truncate it.
@@ -108,7 +108,7 @@ def _read_record(name: str) -> Any:
 
 def write_last_label(label: StepLabel) -> None:
     """Records the step that the job has last restored, or has begun to save."""
-    _write_record("label.json", label)
+    write_record("label.json", label)
 
 
 def has_history() -> bool:
@@ -116,23 +116,23 @@ def has_history() -> bool:
 
 
 def read_last_label() -> StepLabel | None:
-    fields = _read_record("label.json")
+    fields = read_record("label.json")
     return StepLabel(*fields) if fields else None
 
 
 def write_newest_checkpoint(newest: LocalCheckpoint | None) -> None:
     """None records that this disk has no file of the newest checkpoint."""
-    records = [*(_read_record("checkpoints.json") or []), newest and vars(newest)]
-    _write_record("checkpoints.json", records[-_RECORDED_CHECKPOINT_COUNT:])
+    records = [*(read_record("checkpoints.json") or []), newest and vars(newest)]
+    write_record("checkpoints.json", records[-_RECORDED_CHECKPOINT_COUNT:])
 
 
 def read_newest_checkpoint() -> LocalCheckpoint | None:
-    fields = (_read_record("checkpoints.json") or [None])[-1]
+    fields = (read_record("checkpoints.json") or [None])[-1]
     return _parse_checkpoint(fields) if fields else None
 
 
 def find_intact_checkpoints(label: StepLabel) -> list[LocalCheckpoint]:
-    checkpoints = map(_parse_checkpoint, filter(None, _read_record("checkpoints.json") or []))
+    checkpoints = map(_parse_checkpoint, filter(None, read_record("checkpoints.json") or []))
     return [checkpoint for checkpoint in checkpoints if checkpoint.label == label and checkpoint.is_intact()]
 
 

@@ -8,6 +8,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 import uuid
 from pathlib import Path
 
@@ -123,6 +124,7 @@ def launch_job() -> None:
         deadline=arguments.deadline,
         timeout=arguments.timeout,
         run_id=uuid.uuid4().hex[:12],
+        launch_time_ns=time.time_ns(),
         drainer_process_id=None,
     )
     try:

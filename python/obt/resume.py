@@ -20,6 +20,7 @@ from .history import (
     write_newest_checkpoint,
 )
 from .part_exchange import broadcast_part
+from .pending_commits import finish_pending_commits
 from .ranks import PollingRanks, Ranks, get_global_rank
 from .restore_pulls import ArchivedStep, RestorePulls
 from .settings import get_settings
@@ -41,6 +42,7 @@ def restore() -> str | None:
     job_ranks = Ranks(is_distributed=True)
     saves.finish_deferred_save(job_ranks)
     saves.wait_for_previous_save()
+    finish_pending_commits(print_message)
     if job_ranks.get_count() > 1:
         newest = _Restore(PollingRanks(is_distributed=True)).select_checkpoint()
     else:

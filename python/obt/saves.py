@@ -55,6 +55,7 @@ class Save:
         self._files_before: Listing = {}
         # The paths below `path` that belong to the checkpoint. Empty: all.
         self._child_names: set[str] = set()
+        self._group_rank: GroupRank | None = None  # Set if this rank has committed.
 
     def begin(self) -> None:
         """No rank returns before the leaders have made `path` safe to overwrite."""
@@ -91,8 +92,12 @@ class Save:
         if not self._should_commit:
             return
         if not any(self._ranks.gather_values(self.scheduler is not None)):
-            written_files = dict(self._ranks.run_step(lambda: (self._rank, self._list_written_files())))
-            self._ranks.run_step(lambda: self._commit_files(self._disks, written_files))
+            reports = self._ranks.run_step(
+                lambda: (self._rank, self._list_written_files(), self._list_launch_names())
+            )
+            written_files = {rank: files for rank, files, _ in reports}
+            launch_names = {rank: names for rank, _, names in reports}
+            self._ranks.run_step(lambda: self._commit_files(self._disks, written_files, launch_names))
         elif self.scheduler and self._rank == 0:
             _scheduled_commit = self.scheduler(self._commit_in_background)
 
@@ -117,13 +122,21 @@ class Save:
     def _list_written_files(self) -> Listing:
         return find_written_files(self._files_before, self._list_files())
 
+    def _list_launch_names(self) -> set[str]:
+        """Returns the files that this launch has written, also before the save."""
+        files = self._list_files() if len(self._disks) > 1 and self._is_leader() else {}
+        launch_time_ns = get_settings().launch_time_ns
+        return {name for name, version in files.items() if version.modification_time_ns >= launch_time_ns}
+
     def _commit_in_background(self) -> None:
         try:
-            self._commit_files([self._disks[0][:1]], {0: self._list_written_files()})
+            self._commit_files([self._disks[0][:1]], {0: self._list_written_files()}, {0: set()})
         except (ObtError, OSError) as error:
             log_failed_commit(error)
 
-    def _commit_files(self, disks: list[Disk], written_files: dict[int, Listing]) -> None:
+    def _commit_files(
+        self, disks: list[Disk], written_files: dict[int, Listing], launch_names: dict[int, set[str]]
+    ) -> None:
         try:
             member_ranks = select_members(disks, written_files)
         except ObtError as error:
@@ -145,16 +158,20 @@ class Save:
             return
         # An earlier run may have left another rank's files under a reused path.
         written_names = [name for rank in member_ranks for name in written_files[rank]]
+        outdated_names = {name for rank in member_ranks for name in launch_names[rank]}
+        outdated_names -= launch_names[self._rank] | own_files.keys()
         self._child_names = (
-            select_own_paths(self._list_files(), own_files, written_names) or self._child_names
+            select_own_paths(self._list_files(), own_files, written_names, outdated_names)
+            or self._child_names
         )
         files = self._list_files()
+        self._group_rank = self._create_group_rank(member_ranks)
         # begin() detaches a file before a save overwrites it, so a link is safe even if the name is reused.
         # That does not hold for a file that the job writes outside its saves.
         start_commit(
             self.path,
             files,
-            self._create_group_rank(member_ranks),
+            self._group_rank,
             "link" if self._are_saved_files(files.keys() - own_files.keys()) else None,
             self._is_weights_only,
             sorted(self._child_names),

@@ -26,6 +26,7 @@ class Settings:
     timeout: str
     # Of this launch. All ranks use that of rank 0.
     run_id: str
+    launch_time_ns: int
     # The process that drains the outbox, or None if that is another rank's task.
     drainer_process_id: int | None
 

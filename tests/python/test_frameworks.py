@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from job_support import FRAMEWORK_PYTHON, JOBS, hash_files, requires_frameworks
-from lab_support import REPOSITORY, find_free_port
+from lab_support import REPOSITORY, find_free_port, wait_until
 
 pytestmark = requires_frameworks
 
@@ -167,14 +167,7 @@ def test_dcp_save_that_a_signal_handler_or_an_exception_interrupts_is_not_commit
     assert fleet.list_archived_names() == ["on-signal", "step-3"]
 
 
-@pytest.mark.parametrize(
-    ("ending", "expected_status"),
-    [
-        ("sys.exit(143)", 143),
-        ("raise", 1),
-        pytest.param("os._exit(0)", 0, marks=pytest.mark.xfail(strict=True, reason="no exit handler runs")),
-    ],
-)
+@pytest.mark.parametrize(("ending", "expected_status"), [("sys.exit(143)", 143), ("raise", 1)])
 def test_dcp_save_after_sigterm_is_committed(fleet, ending, expected_status):
     source = f"""
         import signal, torch, torch.distributed.checkpoint as dcp
@@ -189,6 +182,67 @@ def test_dcp_save_after_sigterm_is_committed(fleet, ending, expected_status):
     """
     fleet.start_script(source, python=FRAMEWORK_PYTHON).wait(expected_status)
     assert fleet.list_archived_names() == ["step-1"]
+
+
+# Defines save(), which writes parts of a step with one DCP call each.
+SAVE_PARTS = """
+        import torch, torch.distributed.checkpoint as dcp
+        def save(step, names=("model", "optimizer"), function=dcp.save):
+            for name in names:
+                result = function({name: torch.ones(1)}, checkpoint_id=f"step-{step}/{name}")
+            return result
+"""
+
+
+@pytest.mark.parametrize(
+    ("ending", "expected_status", "expected_name"),
+    [
+        ("save(2, function=dcp.async_save).result(); os._exit(0)", 0, "step-2"),
+        ("save(2); os.rename('step-2', 'last'); os.killpg(0, 9)", -9, "last"),
+    ],
+)
+def test_dcp_checkpoint_is_archived_after_a_kill(fleet, ending, expected_status, expected_name):
+    job = fleet.start_script(f"{SAVE_PARTS}        save(1); {ending}", python=FRAMEWORK_PYTHON)
+    job.wait(expected_status)
+    wait_until(lambda: fleet.list_archived_names() == ["step-1", expected_name])
+    assert hash_files(fleet.list_archive()[1]) == hash_files(job.directory / expected_name)
+    assert "not committed" not in fleet.start_script("").wait()
+    assert len(fleet.list_archive()) == 2
+
+
+def test_next_launch_commits_a_dcp_checkpoint_if_no_process_has_survived(fleet):
+    """The job hides the record from the process that outlives it."""
+    source = """
+        save(1); save(2)
+        (record,) = pathlib.Path(".obt/sat-01/run/.job").glob("pending-*")
+        record.rename("record"); os._exit(0)
+    """
+    job = fleet.start_script(SAVE_PARTS + source, python=FRAMEWORK_PYTHON)
+    job.wait()
+    assert "resuming from" in fleet.start_script("obt.restore()").wait()
+    (job.directory / "record").rename(job.directory / ".obt/sat-01/run/.job/pending-1")
+    assert re.search("resuming from .*/step-2", fleet.start_script("obt.restore()").wait())
+    assert fleet.list_archived_names() == ["step-1", "step-2"]
+
+
+@pytest.mark.parametrize(
+    ("source", "expected_names"),
+    [
+        ("save(2); os._exit(0)", []),
+        ("save(1); save(2, ['model']); os._exit(0)", ["step-1"]),
+        ("save(1); save(2, ['model']); sys.exit(0)", ["step-1"]),
+        ("save(1); open('step-1/extra', 'w').close(); save(2); os._exit(0)", ["step-1"]),
+        ("save(1); save(2); open('step-2/extra', 'w'); os._exit(0)", ["step-1"]),
+    ],
+    ids=["first", "missing_part", "missing_part_at_exit", "missing_file", "unfinished_file"],
+)
+def test_dcp_checkpoint_that_may_be_partial_is_reported(fleet, source, expected_names):
+    job = fleet.start_script(f"{SAVE_PARTS}        {source}", python=FRAMEWORK_PYTHON)
+    job.wait()
+    wait_until(lambda: "step-2 is not committed" in job.read_output())
+    assert ("step-2 is not committed" in fleet.start_script("").wait()) == ("os._exit" in source)
+    assert "not committed" not in fleet.start_script("").wait()
+    assert fleet.list_archived_names() == expected_names
 
 
 def test_file_beside_a_single_dcp_directory_is_named_once(fleet):

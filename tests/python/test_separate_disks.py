@@ -165,7 +165,6 @@ def test_satellites_that_swap_their_ranks_do_not_commit_each_others_former_files
             assert f"RESTORED {[value, value]}" in rank.wait()
 
 
-@pytest.mark.xfail(strict=True, reason="a file that precedes the save may be this rank's own")
 def test_former_file_of_another_rank_is_not_restored_if_it_is_written_before_the_save(fleet, tmp_path):
     script = tmp_path / "job.py"
     script.write_text(
@@ -182,6 +181,24 @@ def test_former_file_of_another_rank_is_not_restored_if_it_is_written_before_the
     for index, nodes in enumerate([["sat-01", "sat-02"], ["sat-02", "sat-01"], ["sat-02", "sat-01"]]):
         outputs = [rank.wait() for rank in start_job(fleet, nodes, script, index)]
     assert all("RESTORED 1" in output for output in outputs)
+
+
+def test_ranks_that_are_killed_after_a_dcp_save_resume_from_it(fleet, tmp_path):
+    script = tmp_path / "job.py"
+    script.write_text(
+        "import obt, os, torch, torch.distributed as dist, torch.distributed.checkpoint as dcp\n"
+        "dist.init_process_group('gloo')\n"
+        "if not obt.restore():\n"
+        "    for step in 1, 2:\n"
+        "        dcp.save({f'rank{dist.get_rank()}': torch.ones(1)}, checkpoint_id=f'step-{step}')\n"
+        "    dist.barrier()\n"
+        "    os._exit(9)\n"
+    )
+    for rank in start_job(fleet, ["sat-01", "sat-02"], script):
+        rank.wait(expected_status=9)
+    wait_until(lambda: list_steps(fleet) == [(0, 1, []), (0, 2, [])])
+    for rank in start_job(fleet, ["sat-01", "sat-02"], script):
+        assert re.search("resuming from .*/step-2$", rank.wait(), re.MULTILINE)
 
 
 def test_tutorial_prints_what_it_shows(tmp_path):

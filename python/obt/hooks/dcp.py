@@ -4,6 +4,7 @@ import functools
 import importlib
 import os
 import threading
+from collections.abc import Callable
 from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
@@ -15,8 +16,9 @@ from ..ranks import Ranks, get_world_size
 from ..saves import enclose_saves, is_inside_open_save, report_exit_during_save
 from .patching import Arguments, Original, wrap_function
 
-# The directories that async_save() is writing, each with the id of the thread that has called it.
-_asynchronous_saves: list[tuple[Path, int]] = []
+# The directories that async_save() is writing, each with the id of the thread that has called it, and the
+# function that its writer thread calls before the job can see the result.
+_asynchronous_saves: list[tuple[Path, int, Callable[[], None]]] = []
 
 
 def patch_saver(module: Any) -> None:
@@ -63,16 +65,18 @@ def _complete_write(write: Future[Any], error: BaseException | None) -> None:
 
 def _save_state_dict(original: Original, arguments: Arguments) -> Any:
     path = _get_directory(arguments["storage_writer"])
-    is_background_write = any(
-        path == saved_path and caller != threading.get_ident()
-        for saved_path, caller in list(_asynchronous_saves)
-    )
-    if is_background_write or is_inside_open_save(path):
+    for saved_path, caller, record_written_part in list(_asynchronous_saves):
+        if path == saved_path and caller != threading.get_ident():
+            metadata = original()
+            record_written_part()
+            return metadata
+    if is_inside_open_save(path):
         return original()
     save, write = begin_part(path, arguments["state_dict"], _require_all_ranks(path, arguments))
     try:
         with report_exit_during_save(path):
             metadata = original()
+            save.record_written_part()
         _complete_write(write, None)
         return metadata
     except BaseException as error:
@@ -90,19 +94,21 @@ def _save_asynchronously(original: Original, arguments: Arguments) -> Any:
             saver = importlib.import_module("torch.distributed.checkpoint.state_dict_saver")
             original = functools.partial(original, async_checkpointer_type=saver.AsyncCheckpointerType.THREAD)
         write: Future[Any] = Future()
-        response = _start_write(original, path, write)
+        response = _start_write(original, path, write, lambda: None)
         write.result()
         return response
     save, write = begin_part(path, arguments["state_dict"], _require_all_ranks(path, arguments))
     try:
-        return _start_write(original, path, write)
+        return _start_write(original, path, write, save.record_written_part)
     finally:
         save.end_part()
 
 
-def _start_write(original: Original, path: Path, write: Future[Any]) -> Any:
+def _start_write(
+    original: Original, path: Path, write: Future[Any], record_written_part: Callable[[], None]
+) -> Any:
     """Calls async_save(), and gives `write` its outcome."""
-    entry = (path, threading.get_ident())
+    entry = (path, threading.get_ident(), record_written_part)
     _asynchronous_saves.append(entry)
 
     def complete_write(error: BaseException | None) -> None:
