@@ -50,11 +50,41 @@ The first hook committed when `dcp.save()` returned. It missed the files that a 
 
 Ranks reach that point at different times after `async_save()`, and at the exit the process group is gone. So each rank finishes the save in a thread, through the key-value store.
 The writer's process no longer needs a hook that commits. Two saves without an optimizer step between them can also be one state saved twice, as `step-5` and `best`; the keys of
-their state tell that. A job that is killed between a save and its next step loses that checkpoint, and so does one that ends there with an exception.
+their state tell that. A job that ends with an exception between a save and its next step loses that checkpoint, and says so.
 
 Two mistakes hung the tests. Only rank 0 has Lightning's asynchronous writer, so the ranks ran different collectives. And a signal handler's save waited for the save that it had
 interrupted; that one I found by reading, like a third: the store shows no rank's death, so the next save waited for the previous commit until the
 process group's timeout. That wait now repeats a collective.
+
+## A kill before the deferred commit
+
+Deferring lost the checkpoint of a preemption handler that calls `dcp.save()` and then `os._exit()`, without a message.
+
+| Option | Verdict |
+|---|---|
+| Wrap `os._exit()` | It misses signals, makes a watchdog's exit wait for other ranks, and commits half a step if it is called between two saves. |
+| Commit at once if the checkpoint looks like the previous one | It omits a file that only some checkpoints get, and precedes a rename. |
+| Record the commit when the save returns, and let another process finish it | Chosen. A job that is not killed behaves as before. |
+
+The first two were rejected by reading. The record is complete only if this disk has the previous checkpoint's part paths, state keys and file names, with numbers masked.
+So it needs no collective: the disk reuses its previous rank, and the step is complete only if every disk decides alike. A file that appears later may be truncated, so any
+change after the save's return makes it a report. A shell between the job's pipe and `obt watch --until-eof` finishes the record, and the next launch does if that shell has died too.
+The record is not synced, so a power loss can still lose it. The same comparison now stops `sys.exit()` between two saves from committing the first alone.
+
+A launch's first checkpoint has nothing to compare with, and is only reported: a kill after its last save and a kill between two saves leave the same evidence. An earlier launch is no
+reference, since the script may have changed. The record of `async_save()` in a writer process is never complete, because the hook learns of its end only after the job does.
+
+## Files outside the save
+
+After ranks swapped disks, both disks committed a file that one rank writes just before the save, and each restored its own version. A disk now omits a file that is older than
+its launch if another disk's launch has written that name. Each disk compares only with its own clock. If no rank rewrites the file in a launch, both versions are still committed.
+
+Archiving the parent of `last/model` for the sake of `last/scheduler.pt` would change what `restore()` returns, also for a job that only writes a log beside `output/latest`.
+So an empty marker file in the checkpoint names the directory to return. Files beside `step-5`, or in the working directory, are still only named: they are usually
+the whole job's, and including them would change every such job's archived layout. Files that precede the save cannot be told from other checkpoints' files.
+
+`restore()` before the process group can still give disks different steps, which the first save refuses. Ranks have no channel then: Lightning has not even started the others, and a refusal
+would break its jobs. A comparison in the store at `init_process_group()` would fail earlier, but `torchrun` can keep that store across restarts, so a stale key could fail a correct job. It was not built.
 
 ## Reused names: link, and copy only before an overwrite
 

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 from . import saves
 from .client import ObtError, print_message
 from .committer import GroupRank, log_failed_commit
-from .files import FileVersion, list_children, list_open_output_files
+from .files import RESTORE_MARKER_PREFIX, FileVersion, list_children, list_open_output_files
 from .history import parse_step_number
 from .pending_commits import PendingCommit
 from .ranks import Ranks, StoreRanks, has_job_crashed, mark_handled_exception
@@ -158,6 +158,12 @@ class DeferredSave(Save):
             self._thread.join(timeout_s)
         return not self._thread.is_alive()
 
+    def _select_parent(self) -> None:
+        self._files_before = {f"{self.path.name}/{name}": old for name, old in self._files_before.items()}
+        self._child_names = {self.path.name}
+        self.path, self._has_common_parent = self.path.parent, True
+        self._close_descriptor()
+
     def _include_sibling(self, path: Path) -> None:
         parent = self.path if self._has_common_parent else self.path.parent
         if path.parent != parent and path != parent:
@@ -166,10 +172,7 @@ class DeferredSave(Save):
                 "one checkpoint; save them into one directory"
             )
         if not self._has_common_parent:
-            self._files_before = {f"{self.path.name}/{name}": old for name, old in self._files_before.items()}
-            self._child_names = {self.path.name}
-            self.path, self._has_common_parent = parent, True
-            self._close_descriptor()
+            self._select_parent()
         files = self._prepare_path(path)
         prefix = "" if path == parent else f"{path.name}/"
         self._files_before = {
@@ -227,8 +230,23 @@ class DeferredSave(Save):
                 self.path = current_path
         if self._child_names:
             self._child_names |= self._list_new_files(self.path)
-        elif self._is_leader() and not self._has_common_parent and self.path.parent == self._first_parent:
-            _report_omitted_files(self.path, self._list_new_files(self.path.parent))
+        elif not self._has_common_parent:
+            self._include_sibling_files()
+
+    def _include_sibling_files(self) -> None:
+        """last/scheduler.pt belongs to last/model. A file beside step-5 may belong to no checkpoint."""
+        parent = self.path.parent
+        names = self._list_new_files(parent) if self._is_leader() and parent == self._first_parent else set()
+        is_part = parse_step_number(self.path.name) is None and not Path.cwd().is_relative_to(parent)
+        if not any(self._ranks.gather_values(is_part and bool(names))):
+            _report_omitted_files(self.path, names)
+            return
+        if names:
+            marker_path = parent / f"{RESTORE_MARKER_PREFIX}{self.path.name}"
+            marker_path.open("a").close()
+            names.add(marker_path.name)
+        self._select_parent()
+        self._child_names |= names
 
     def _list_new_files(self, directory: Path) -> set[str]:
         """Returns the names of the files that the job has written beside the first part, except logs."""

@@ -14,6 +14,9 @@ from typing import NamedTuple
 
 from .client import ObtError, StrPath
 
+# An empty file with this prefix and a directory's name makes restore() return that directory of a checkpoint.
+RESTORE_MARKER_PREFIX = ".obt-restore-"
+
 
 class FileVersion(NamedTuple):
     size_bytes: int
@@ -128,6 +131,12 @@ def list_open_output_files() -> set[Path]:
             if os.lstat(link).st_mode & stat.S_IWUSR:
                 paths.add(Path(os.readlink(link)))
     return paths
+
+
+def delete_restore_markers(path: Path) -> None:
+    """A checkpoint that is all of `path` must not have the marker of an earlier one."""
+    for marker_path in path.glob(f"{RESTORE_MARKER_PREFIX}*"):
+        marker_path.unlink()
 
 
 def detach_files(path: Path, names: Iterable[str]) -> None:

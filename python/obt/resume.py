@@ -9,7 +9,7 @@ from pathlib import Path
 from . import saves
 from .client import ObtError, print_message
 from .disks import read_rank_state, split_by_disk
-from .files import Part, link_parts, list_files
+from .files import RESTORE_MARKER_PREFIX, Part, link_parts, list_files
 from .history import (
     LocalCheckpoint,
     StepLabel,
@@ -48,8 +48,16 @@ def restore() -> str | None:
     else:
         newest = _select_checkpoint_once()
     saves.restored_step = newest.label.format_path(get_settings().stream) if newest else str(None)
-    print_message(f"resuming from {newest.path}" if newest else "there is no checkpoint to resume from")
-    return str(newest.path) if newest else None
+    path = _get_saved_path(newest) if newest else None
+    print_message(f"resuming from {path}" if path else "there is no checkpoint to resume from")
+    return str(path) if path else None
+
+
+def _get_saved_path(checkpoint: LocalCheckpoint) -> Path:
+    for name in checkpoint.files:
+        if name.startswith(RESTORE_MARKER_PREFIX):
+            return checkpoint.path / name.removeprefix(RESTORE_MARKER_PREFIX)
+    return checkpoint.path
 
 
 def _select_checkpoint_once() -> LocalCheckpoint | None:

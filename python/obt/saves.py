@@ -10,7 +10,15 @@ from typing import TYPE_CHECKING
 from .client import ObtError, StrPath
 from .committer import GroupRank, log_failed_commit, start_commit, wait_for_commit
 from .disks import Disk, read_rank_state, select_members, split_by_disk
-from .files import Listing, detach_files, find_written_files, list_files, select_own_paths, to_local_path
+from .files import (
+    Listing,
+    delete_restore_markers,
+    detach_files,
+    find_written_files,
+    list_files,
+    select_own_paths,
+    to_local_path,
+)
 from .history import (
     LocalCheckpoint,
     create_next_label,
@@ -113,6 +121,7 @@ class Save:
 
     def _prepare_path(self, path: Path) -> Listing:
         if self._is_leader():
+            delete_restore_markers(path)
             detach_files(path, list_files(path))
         return list_files(path)
 
@@ -285,6 +294,7 @@ def commit(path: StrPath, *, weights_only: bool = False) -> None:
     wait_for_previous_save()
     group_rank = None
     if not weights_only:
+        delete_restore_markers(local_path)
         label = create_next_label(read_last_label(), settings.run_id, parse_step_number(local_path.name))
         write_last_label(label)
         group_rank = GroupRank(settings.stream, label, 0, 1)

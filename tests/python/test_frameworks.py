@@ -245,18 +245,35 @@ def test_dcp_checkpoint_that_may_be_partial_is_reported(fleet, source, expected_
     assert fleet.list_archived_names() == expected_names
 
 
-def test_file_beside_a_single_dcp_directory_is_named_once(fleet):
+def test_file_beside_a_single_dcp_directory_is_archived_and_restored(fleet):
+    source = """
+        import torch, torch.distributed.checkpoint as dcp
+        for step in "12":
+            dcp.save({"weights": torch.ones(1)}, checkpoint_id="last/model")
+            pathlib.Path("last/scheduler").write_text(step)
+    """
+    assert "the archive lacks" not in fleet.start_script(source, python=FRAMEWORK_PYTHON).wait()
+    assert [(path / "scheduler").read_text() for path in fleet.list_archive()] == ["1", "2"]
+    source = """
+        path = pathlib.Path(obt.restore())
+        print("RESTORED", (path / ".metadata").exists(), (path.parent / "scheduler").read_text())
+    """
+    for node in "sat-01", "sat-02":
+        assert "RESTORED True 2" in fleet.start_script(source, node=node).wait()
+    source = "with obt.checkpoint('last'): pathlib.Path('last/scheduler').write_text('3')\nobt.restore()"
+    assert re.search("resuming from .*/last$", fleet.start_script(source).wait(), re.MULTILINE)
+
+
+def test_file_beside_a_numbered_dcp_directory_is_named_once(fleet):
     source = """
         import torch, torch.distributed.checkpoint as dcp
         for step in 1, 2:
-            dcp.save({"weights": torch.ones(1)}, checkpoint_id="last/model")
-            torch.save(step, "last/scheduler.pt")
+            dcp.save({"weights": torch.ones(1)}, checkpoint_id=f"output/step-{step}")
+            torch.save(step, "output/scheduler.pt")
     """
     output = fleet.start_script(source, python=FRAMEWORK_PYTHON).wait()
     assert output.count("the archive lacks scheduler.pt") == 1
-    assert fleet.list_archived_names() == ["model"] * 2
-    if not list(fleet.list_archive()[-1].parent.rglob("scheduler.pt")):
-        pytest.xfail("only the job knows whether the file belongs to the checkpoint")
+    assert fleet.list_archived_names() == ["step-1", "step-2"]
 
 
 def test_ranks_with_different_restores_commit_nothing(fleet):

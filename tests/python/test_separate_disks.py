@@ -201,6 +201,24 @@ def test_ranks_that_are_killed_after_a_dcp_save_resume_from_it(fleet, tmp_path):
         assert re.search("resuming from .*/step-2$", rank.wait(), re.MULTILINE)
 
 
+def test_file_that_one_rank_writes_beside_a_dcp_directory_is_restored_on_all(fleet, tmp_path):
+    script = tmp_path / "job.py"
+    script.write_text(
+        "import obt, pathlib, sys, torch, torch.distributed as dist, torch.distributed.checkpoint as dcp\n"
+        "dist.init_process_group('gloo')\n"
+        "state = {f'rank{dist.get_rank()}': torch.ones(1)}\n"
+        "if path := obt.restore():\n"
+        "    dcp.load(state, checkpoint_id=path)\n"
+        "    print('RESTORED', pathlib.Path(path).with_name('extra').read_text())\n"
+        "dcp.save(state, checkpoint_id='last/model')\n"
+        "if dist.get_rank() == 1:\n"
+        "    pathlib.Path('last/extra').write_text(sys.argv[1])\n"
+    )
+    for index, nodes in enumerate([["sat-01", "sat-02"], ["sat-02", "sat-01"], ["sat-02", "sat-03"]]):
+        for rank in start_job(fleet, nodes, script, index):
+            assert (f"RESTORED {index - 1}" if index else "no checkpoint to resume") in rank.wait()
+
+
 def test_tutorial_prints_what_it_shows(tmp_path):
     variables = {"PYTHONPATH": REPOSITORY / "python", "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": 1}
     check_script_output(extract_script(TUTORIAL), tmp_path, [FRAMEWORK_PYTHON.parent], **variables)
