@@ -13,7 +13,7 @@ A pull holds no data, so a visible refusal costs one repeated command, and a wro
 |---|---|
 | Has a ticket in the log | It is offered at once. |
 | Has had its turn on its node, with a ticket that the log has lost | It is served without a ticket, and refused if the node loses it. |
-| Has a lost ticket that a gateway remembers | The gateway logs it again, unless a later pull of the stream has a ticket of the new epoch. Then it is refused. |
+| Has a lost ticket that a gateway remembers | The gateway logs it again, unless a later pull of the stream has a ticket of the new epoch, or one that this gateway never saw. Then it is refused. |
 | Does not name the stream's last request | Its node must prove that it is newer. Otherwise it is refused. |
 
 The node has that proof if its disk knew the last request first, or if its running process accepted the pull: every other process had ended by then.

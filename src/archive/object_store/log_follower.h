@@ -20,6 +20,8 @@ class LogClient {
   // Runs on a worker thread if a log's first segment is not its last. It may block and throw, and may replace
   // the segment with one that ends later.
   virtual void skip_records(LogSegment<Record>& /*segment*/) {}
+  // Runs on a worker thread, for each segment that was read. It may block and throw.
+  virtual void inspect_records(const LogSegment<Record>& /*segment*/) {}
   // Runs on a worker thread, before the proposal is appended. It may block and throw.
   virtual void complete_record(Record& /*record*/) const {}
   // After segment.is_restarted, the records repeat from index 0, without those that the store has lost.
@@ -98,6 +100,7 @@ class LogFollower {
     }
     operation.segment = log_->template read_records<Record>(position);
     if (position.next_index == 0 && !operation.segment.is_at_end) client_.skip_records(operation.segment);
+    client_.inspect_records(operation.segment);
     if (!operation.proposal || !operation.segment.is_at_end || operation.segment.end != position) return;
     client_.complete_record(*operation.proposal);
     operation.has_started_append = true;

@@ -492,7 +492,24 @@ void TicketIssuer::skip_records(LogSegment<PullRecord>& segment) {
   loaded_snapshot_ = std::move(snapshot);
 }
 
+void TicketIssuer::inspect_records(const LogSegment<PullRecord>& segment) {
+  unfinished_last_pulls_.clear();
+  if (!segment.is_restarted && !is_reading_again_) return;
+  for (const PullRecord& record : segment.records) {
+    for (const IssuedTicket& ticket : record.tickets) {
+      if (ticket.number > 0 && ticket.request.orbital_node == orbital_node_)
+        unfinished_last_pulls_[ticket.request.stream] = ticket.request.id;
+    }
+  }
+  std::erase_if(unfinished_last_pulls_, [this](const auto& item) {
+    const std::optional<TransferStatus> status = catalog_.read_status(item.second);
+    return status && is_final(status->state);
+  });
+}
+
 void TicketIssuer::handle_log_end() {
+  is_reading_again_ = false;
+  unlogged_ticket_ids_.clear();
   if (!has_history() && !history_reader_) {
     history_reader_.emplace(
         context_.loop, follower_, snapshot_index_,
@@ -533,8 +550,15 @@ void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
   }
   if (segment.is_restarted) {
     for (const CustodyEntry* entry : ledger_.list_entries(orbital_node_)) {
-      if (book_.find_ticket(entry->id)) mark_passed_tickets(entry->manifest->stream, get_epoch_base());
+      if (!book_.find_ticket(entry->id)) continue;
+      mark_passed_tickets(entry->manifest->stream, get_epoch_base());
+      unlogged_ticket_ids_.insert(entry->id);
     }
+    is_reading_again_ = !unlogged_ticket_ids_.empty();
+  }
+  std::vector<std::string> streams_with_unknown_tickets;
+  for (const auto& [stream, id] : std::exchange(unfinished_last_pulls_, {})) {
+    if (!book_.find_ticket(id)) streams_with_unknown_tickets.push_back(stream);
   }
   if (segment.records.empty()) return;
   for (const PullRecord& record : segment.records) {
@@ -557,6 +581,7 @@ void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
       listener_.handle_refusal(refusal);
     }
   }
+  for (const std::string& stream : streams_with_unknown_tickets) drop_unlogged_tickets(stream);
   data_sets_.store_state();
   store_position();
   ledger_.commit_changes([] {});             // The entries share a commit with the position.
@@ -641,13 +666,25 @@ void TicketIssuer::drop_overtaken_tickets(const IssuedTicket& ticket) {
   for (std::uint64_t number = 0; const auto id = book_.find_next_pull(ticket.request.stream, number);) {
     number = book_.find_ticket(*id)->number;
     if (number >= epoch_base || get_original_number(*id) >= get_original_number(ticket.request.id)) return;
-    book_.remove_pull(*id);
-    const CustodyEntry& entry = *ledger_.find_entry(*id);
-    if (has_had_turn(*entry.manifest)) {
-      add_request(entry);
-    } else {
-      overtaken_ids_.insert(*id);
-    }
+    drop_ticket(*id);
+  }
+}
+
+// The log has a ticket that this gateway never saw. A gateway that had not noticed the loss of the stream's
+// unlogged tickets may have issued it, in the same epoch. A later record with such a ticket restores it.
+void TicketIssuer::drop_unlogged_tickets(const std::string& stream) {
+  for (const TransferId& id : book_.list_tickets(stream)) {
+    if (unlogged_ticket_ids_.contains(id)) drop_ticket(id);
+  }
+}
+
+void TicketIssuer::drop_ticket(const TransferId& id) {
+  book_.remove_pull(id);
+  const CustodyEntry& entry = *ledger_.find_entry(id);
+  if (has_had_turn(*entry.manifest)) {
+    add_request(entry);
+  } else {
+    overtaken_ids_.insert(id);
   }
 }
 
@@ -693,6 +730,7 @@ void TicketIssuer::forget_proposals(const TransferId& id) {
   lost_tickets_.erase(id);
   overtaken_ids_.erase(id);
   orphaned_ids_.erase(id);
+  unlogged_ticket_ids_.erase(id);
 }
 
 }  // namespace obt

@@ -87,6 +87,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
     return locator_.locate_log(node_config_, key, position);
   }
   void skip_records(LogSegment<PullRecord>& segment) override;
+  void inspect_records(const LogSegment<PullRecord>& segment) override;
   void complete_record(PullRecord& record) const override;
   void handle_append(const LogPosition& start, const LogSegment<PullRecord>& segment) override;
   void apply_records(const LogSegment<PullRecord>& segment) override;
@@ -114,6 +115,8 @@ class TicketIssuer final : private LogClient<PullRecord> {
   void apply_content(const IssuedTicket& ticket);
   void apply_ticket(const IssuedTicket& ticket);
   void drop_overtaken_tickets(const IssuedTicket& ticket);
+  void drop_unlogged_tickets(const std::string& stream);
+  void drop_ticket(const TransferId& id);
   void issue_reply(const IssuedTicket& ticket);
   void apply_outcome(PullOutcome outcome, const std::string& idempotency_key);
   void apply_presence_change(const TransferId& id, InboxSequence sequence);
@@ -140,6 +143,11 @@ class TicketIssuer final : private LogClient<PullRecord> {
   std::uint64_t snapshot_index_ = 0;             // The catalog lacks the outcomes before this record.
   std::optional<PullHistoryReader> history_reader_;
   bool is_updating_snapshot_ = false;
+  // From a restart of the log until its end: the tickets that this gateway had, and has not yet read again.
+  std::set<TransferId> unlogged_ticket_ids_;
+  bool is_reading_again_ = false;  // Changes only between the follower's operations.
+  // From inspect_records() to apply_records(): each stream's last pull, if the catalog lacks its outcome.
+  std::map<std::string, TransferId> unfinished_last_pulls_;
 
   // What this gateway has yet to get into the log.
   GroundRequests ground_requests_;
