@@ -187,11 +187,14 @@ Reason OrbitalRole::explain_queueing(const TransferStatus& status) const {
                         "waiting for a contact with a station that reaches the archive"}
                : Reason{ReasonCode::kWaitingForCapacity, "waiting for uplink capacity"};
   }
-  if (std::ranges::all_of(stations, [&](NodeId station) {
-        return ground_obstacles_.is_full(station) || agent_.get_flow(station).is_peer_full();
-      })) {
-    return explain_full_stations();
-  }
+  // A station with free storage also grants no credit while its disk lags, or until its scope is recorded.
+  const auto lacks_storage = [&](NodeId station) {
+    const PeerStatus* station_status = agent_.peers.find_status(station);
+    return ground_obstacles_.is_full(station) ||
+           (agent_.get_flow(station).is_peer_full() && station_status != nullptr &&
+            station_status->free_units < kMaximumSegmentBytes / kLoadUnitBytes);
+  };
+  if (std::ranges::all_of(stations, lacks_storage)) return explain_full_stations();
   if (std::ranges::all_of(stations, [&](NodeId station) { return schedule_.is_withheld(station); })) {
     return {ReasonCode::kWaitingForFasterBackhaul,
             "waiting for a contact with a station that has a faster backhaul"};
