@@ -79,6 +79,14 @@ const ObservedFault* FaultIndex::find_record_loss(const std::string& log_key, Pe
   });
 }
 
+const ObservedFault* FaultIndex::find_request_loss(const std::string& log_key, Period request_period,
+                                                   Duration time) const {
+  return find_fault([&](const ObservedFault& fault) {
+    return fault.damaged_logs.contains(log_key) && covers_record(fault, request_period) &&
+           fault.start <= time && (fault.type != FaultType::kPromotion || fault.start <= request_period.end);
+  });
+}
+
 bool FaultIndex::has_converged(Period period, NodeId orbital_node) const {
   for (const ObservedFault& fault : faults_) {
     if (fault.start > period.end) break;

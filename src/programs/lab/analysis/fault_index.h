@@ -37,6 +37,9 @@ class FaultIndex {
   const ObservedFault* find_disk_loss(NodeId node, Period write_period, Duration time) const;
   // The same for a record of the store's log with log_key, which can also expire or be damaged.
   const ObservedFault* find_record_loss(const std::string& log_key, Period write_period, Duration time) const;
+  // The same for the record of a ground request or a command. A mirror has it from the reply on.
+  const ObservedFault* find_request_loss(const std::string& log_key, Period request_period,
+                                         Duration time) const;
 
   // Whether every ground node must know at period.end what happened by period.start, because the period ends
   // with a long time without faults. Unless orbital_node is kNoNode, that node must know it too.

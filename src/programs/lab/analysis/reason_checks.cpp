@@ -21,7 +21,7 @@ struct ProblemRule {
 const std::map<std::string_view, ProblemRule> kProblemRules{
     {"archive_mismatch", {}},
     {"base_missing", {.causes = {kFileLoss, kDiskLoss}, .is_persistent = true}},
-    {"data_corrupted", {.causes = {kCorruption, kDiskError, kFileLoss, kWrongData}, .is_persistent = true}},
+    {"data_corrupted", {.causes = {kCorruption, kDiskError, kFileLoss}, .is_persistent = true}},
     {"disk_error", {.causes = {kDiskError, kCorruption}, .is_local = true, .is_persistent = true}},
     {"disk_replaced", {.causes = {kDiskLoss}, .is_local = true, .is_persistent = true}},
     {"disk_rolled_back", {.causes = {kDiskLoss}, .is_local = true, .is_persistent = true}},
@@ -110,11 +110,8 @@ class ReasonChecker {
     if (problem.kind == "storage_nearly_full") return may_lack_storage(problem.node, problem.start);
     if (problem.kind == "no_second_copy" && may_lack_station_storage(problem.start)) return true;
     if (problem.kind == "streams_await_report" && awaits_silent_gateway(problem)) return true;
-    // Until the files that the mirror lacked are published again.
-    if (problem.kind == "file_missing" &&
-        run_.faults.find_fault(kObjectStore, {kPromotion}, {{}, problem.start}) &&
-        has_current_fault(kAnyNode, kServiceFaults, period, problem.orbital_node))
-      return true;
+    if (problem.kind == "file_missing" && awaits_republication(problem)) return true;
+    if (problem.kind == "data_corrupted" && has_lying_neighbor(problem)) return true;
     if (problem.kind == "crosslink_down" && has_dead_crosslink(problem.node, problem.end)) return true;
     const auto rule = kProblemRules.find(problem.kind);
     if (rule == kProblemRules.end())
@@ -126,6 +123,25 @@ class ReasonChecker {
   }
 
  private:
+  // Whether the problem names a file that a promoted mirror lacked, and the fleet has yet to converge.
+  bool awaits_republication(const ObservedProblem& problem) const {
+    const auto has_lost_file = [&](const ObservedFault& fault) {
+      return fault.start <= problem.start &&
+             std::ranges::any_of(fault.lost_paths, [&](const std::string& path) {
+               return problem.message.starts_with(path + " ");
+             });
+    };
+    return run_.faults.find_fault(has_lost_file) &&
+           has_current_fault(kAnyNode, kServiceFaults, {problem.start, problem.end}, problem.orbital_node);
+  }
+
+  // Only orbital nodes receive data from neighbors.
+  bool has_lying_neighbor(const ObservedProblem& problem) const {
+    return run_.is_orbital(problem.node) && run_.faults.find_fault([&](const ObservedFault& fault) {
+      return fault.type == kWrongData && fault.node != problem.node && fault.start <= problem.start;
+    });
+  }
+
   // Whether a planned crosslink of `node` did not work throughout the last seconds before `time`.
   bool has_dead_crosslink(NodeId node, Duration time) const {
     const Duration start = time - 3s;

@@ -97,13 +97,14 @@ const ObservedFault* RunIndex::find_submission_loss(std::size_t row_index, Durat
   const ScenarioTransfer& transfer = scenario.transfers[row_index];
   const ObservedTransfer& observed = observation.transfers[row_index];
   const Period write_period{transfer.time, observed.reply ? observed.reply_time : time};
-  return transfer.ordered_by == kNoNode ? faults.find_disk_loss(transfer.node, write_period, time)
-                                        : faults.find_record_loss(get_log_key(row_index), write_period, time);
+  return transfer.ordered_by == kNoNode
+             ? faults.find_disk_loss(transfer.node, write_period, time)
+             : faults.find_request_loss(get_log_key(row_index), write_period, time);
 }
 
 const ObservedFault* RunIndex::find_command_loss(std::size_t row_index, Period write_period,
                                                  Duration time) const {
-  const ObservedFault* loss = faults.find_record_loss(get_log_key(row_index), write_period, time);
+  const ObservedFault* loss = faults.find_request_loss(get_log_key(row_index), write_period, time);
   return loss ? loss : faults.find_record_loss(fmt::format("{}/commands", kFleetLogsKey), write_period, time);
 }
 

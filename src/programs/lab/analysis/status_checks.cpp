@@ -32,7 +32,8 @@ class StatusChecker {
         std::ranges::none_of(statuses, [](const NodeStatus& entry) { return is_final(entry.status->state); });
     // A gateway answers with the statuses of the other gateways too.
     const auto answers_for_submitter = [&](const NodeStatus& entry) {
-      return run_.is_orbital(submitter) ? entry.node == submitter : !run_.is_orbital(entry.node);
+      return run_.is_orbital(submitter) ? entry.node == submitter
+                                        : run_.scenario.get_node(entry.node).role == Role::kArchive;
     };
     if (must_be_listed && std::ranges::none_of(statuses, answers_for_submitter) &&
         !is_exempt(Limit::kForgottenFact, run_.find_submission_loss(row_index_)))

@@ -22,7 +22,8 @@ class PublicationMonitor {
   void set_audited_mirror(Path root) { mirror_root_ = std::move(root); }  // Empty if none is complete.
   void skip_primary_audits() { is_primary_audited_ = false; }             // Until handle_promotion().
   // The checks treat the pushes that the promoted store lacks as if they had never been published.
-  void handle_promotion(SimulatedFileSystem& store_disk);
+  // Returns their paths.
+  std::set<std::string> handle_promotion(SimulatedFileSystem& store_disk);
   void verify_files();  // Sets ObservedFile::is_intact_at_end.
   bool was_restored(NodeId node, std::size_t row_index) const {
     return restored_rows_.contains({node, row_index});

@@ -20,7 +20,13 @@ bool may_lack_published_file(const SimulationContext& context, std::size_t row_i
     return parse_transfer_name(file.name) == row_index &&
            faults.find_record_loss(format_log_key(Direction::kPush, node_name), {file.time, file.time}, now);
   };
-  return faults.find_file_loss(kObjectStore, row_index, now) ||
+  // A push that a promoted mirror lacks is pending again, and can be abandoned.
+  const bool is_abandoned_after_promotion =
+      faults.find_fault(kObjectStore, {FaultType::kPromotion}) &&
+      context.observation.transfers[row_index].abandon_request_time &&
+      std::ranges::count(context.observation.files, format_transfer_name(row_index), &ObservedFile::name) ==
+          0;
+  return is_abandoned_after_promotion || faults.find_file_loss(kObjectStore, row_index, now) ||
          std::ranges::any_of(context.observation.files, has_lost_record);
 }
 
@@ -89,12 +95,24 @@ bool RestoreClient::is_ticket_forgotten(std::size_t index) const {
   const auto lists_request = [&](const SimulatedNode& node) {
     return node.is_running() && node.get_engine().get_catalog().read_status(replies_.at(index).id);
   };
-  return faults.find_record_loss(
+  return faults.find_request_loss(
              format_log_key(Direction::kPull, context_.scenario.get_node(restore.node).name), period,
              context_.get_time()) &&
          (faults.find_disk_loss(restore.ordered_by, period, context_.get_time()) ||
           faults.find_fault(destroys_gateway)) &&
          std::ranges::none_of(nodes_, lists_request, &SimulatedNodes::value_type::second);
+}
+
+// Whether its node refused it as `out_of_order`, after it had accepted it on a replaced disk and restarted.
+bool RestoreClient::is_position_unproven(std::size_t index) const {
+  const PushRestore& restore = context_.settings.restores[index];
+  const FaultIndex faults = context_.index_faults();
+  const Period period = request_periods_.at(index);
+  const auto status = nodes_.at(restore.node).get_engine().get_catalog().read_status(replies_.at(index).id);
+  return restore.ordered_by == kNoNode && status && status->state == TransferState::kRefused &&
+         status->reason.code == ReasonCode::kOutOfOrder &&
+         faults.find_fault(restore.node, {FaultType::kDiskLoss}, {{}, period.end}) &&
+         faults.find_fault(restore.node, {FaultType::kCrash}, {period.start});
 }
 
 void RestoreClient::check_outcomes() const {
@@ -114,12 +132,7 @@ void RestoreClient::check_outcomes() const {
         has_lost_disk ? std::ranges::any_of(nodes_, lists_size_refusal, &SimulatedNodes::value_type::second)
                       : lists_size_refusal(node);
     const bool is_request_lost = restore.ordered_by == kNoNode ? has_lost_disk : is_ticket_forgotten(index);
-    // A push that a promoted mirror lacks is pending again.
-    const bool is_push_abandoned =
-        context_.observation.transfers[restore.row_index].abandon_request_time &&
-        std::ranges::count(context_.observation.files, format_transfer_name(restore.row_index),
-                           &ObservedFile::name) == 0;
-    if (is_too_large || is_request_lost || is_push_abandoned ||
+    if (is_too_large || is_request_lost || is_position_unproven(index) ||
         may_lack_published_file(context_, restore.row_index))
       continue;
     context_.add_violation(
