@@ -16,7 +16,9 @@ the statuses in memory, so any old pull would look unknown, and a plain restore 
 
 **Cost.** One read of the catalog for each stream and segment, once after a restore. A gateway whose catalog is incomplete can refuse a pull that it could have kept.
 
-**Not covered.** The decision is in memory until the refusal is logged. A gateway that restarts in between logs the ticket again, as it does after the rule for the new epoch.
-That follows from reading the code; no history shows it.
+**A restart undid it.** The first fix, like the older rule for the new epoch, dropped the ticket only in memory. A pull that has had its turn waits for its node's next contact,
+and a restart before then restored the ticket from the stored reply: 8 of 10 timings failed again. The log's stored position now lists the dropped tickets.
 
-**Test.** The history `lost_ticket_is_overtaken_in_unnoticed_restore`.
+**Not covered.** A gateway that restarts between two segments of the restarted log does not examine the later ones. That follows from the code; no history shows it.
+
+**Tests.** The histories `lost_ticket_is_overtaken_in_unnoticed_restore` and `overtaken_ticket_stays_dropped_after_restart`.

@@ -21,8 +21,9 @@ struct StoredPosition {
   LogPosition position;
   std::string log_key;  // Empty up to release 0.3.0.
   std::uint64_t snapshot_index = 0;
+  std::vector<TransferId> dropped_ticket_ids;  // Their stored replies still have the tickets.
 
-  OBT_FIELDS(kRetiredField<Bytes>, last_number, position, log_key, snapshot_index)
+  OBT_FIELDS(kRetiredField<Bytes>, last_number, position, log_key, snapshot_index, dropped_ticket_ids)
 };
 
 PullOutcome create_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time) {
@@ -60,13 +61,18 @@ void TicketIssuer::restore_record(const std::string& stream, ByteView value) {
   follower_.set_position(stored.position);
   last_number_ = stored.last_number;
   snapshot_index_ = stored.snapshot_index;
+  unlogged_ticket_ids_.insert(stored.dropped_ticket_ids.begin(), stored.dropped_ticket_ids.end());
 }
 
 void TicketIssuer::store_position() {
-  context_.store.put_record(
-      RecordTable::kPull, encode_value(PullLogRecordKey{orbital_node_}),
-      encode_stored_value(StoredPosition{last_number_, follower_.get_position(),
-                                         follower_.get_log().get_key(), snapshot_index_}));
+  std::vector<TransferId> dropped_ticket_ids(overtaken_ids_.begin(), overtaken_ids_.end());
+  std::ranges::copy(lost_tickets_ | std::views::keys, std::back_inserter(dropped_ticket_ids));
+  std::erase_if(dropped_ticket_ids,
+                [this](const TransferId& id) { return shards_.get_ticket_number(id) == 0; });
+  context_.store.put_record(RecordTable::kPull, encode_value(PullLogRecordKey{orbital_node_}),
+                            encode_stored_value(StoredPosition{last_number_, follower_.get_position(),
+                                                               follower_.get_log().get_key(), snapshot_index_,
+                                                               std::move(dropped_ticket_ids)}));
 }
 
 bool TicketIssuer::is_idle() const {
@@ -75,6 +81,14 @@ bool TicketIssuer::is_idle() const {
 }
 
 void TicketIssuer::restore_ticket(const CustodyEntry& entry, std::uint64_t number) {
+  if (unlogged_ticket_ids_.erase(entry.id) > 0) {  // An earlier process has dropped it.
+    if (has_had_turn(*entry.manifest)) {
+      lost_tickets_.try_emplace(entry.id);
+    } else {
+      overtaken_ids_.insert(entry.id);
+    }
+    return follower_.schedule_proposal();
+  }
   book_.set_ticket(entry.id, entry.manifest->stream, number);
   if (number <= get_epoch_base()) mark_passed_tickets(entry.manifest->stream, get_epoch_base());
 }
