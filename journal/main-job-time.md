@@ -105,3 +105,24 @@ With a slower store, no file became visible. [store-overload.md](store-overload.
 ## With encryption, partitioned gateways and retried parts
 
 Question for separate machines: does the fleet of 48 x 12 x 12 now finish, and what does encryption cost each machine?
+
+One run of 67defd8a. The passes have 74 s instead of 66, which is 24% of slack, and the stores 3 cores each, so it is an easier job than the two above.
+
+| | |
+|---|---|
+| The job, against a limit of 643 s | **90% were visible after 684 s, 1.07 times their limit.** 47 of 48 were after 978 s. The last byte of the last arrived after 1,173 s, and it was not yet visible when the run ended 40 s later. |
+| Accepted: half; 90%; last | 38; 54; 74 s |
+| Last byte on the ground: half; 90%; last | 496; 682; 1,173 s. The limit is 346; 642; 643. |
+| Last byte to visible: typical; 90%; slowest of the 47 | 3; 39; 95 s |
+| A push's time: encoding; waiting for a pass; sending; waiting for the publication | 40; 298; 126; 10 s |
+| Satellites: cores busy; disk busy; CPU s/GB of `serve` | 9%; 3%; 8.9 |
+| Stations | 19%; 12%; 2.9 |
+| Gateways | 11%; 11%; 4.4 |
+| Stores | 31%; 10%; 25. The hosts withheld another 13%. |
+| Files that were staged again | None |
+| Why the last were last | Six files did not fit their two passes, and waited a round of 592 s for a third. All passes of that size lose packets in the tunnels, on stations whose hosts withheld up to 40% of their cores. Five lacked 2 to 17%, and one about half; I did not trace that one. |
+| Checked | One file equals its generator's output. Seven more comparisons did not end within my limit of 150 s. |
+
+No machine of ours is busy, so the cost of encryption does not show beside the differences between machines. The tail is now the plan's: a file that misses its passes by 2% waits a whole round, which crosslinks or `plan schedule --follow` address.
+
+One `gateway_slow` remained, and caused the two slowest publications. That gateway's link carried 827 Mbit/s, and a probe of 2 MiB claimed four times that for another, from a burst of 5 ms. A probe now counts as at least 20 ms; that was not run on these machines.
