@@ -125,4 +125,4 @@ One run of 67defd8a. The passes have 74 s instead of 66, which is 24% of slack, 
 
 No machine of ours is busy, so the cost of encryption does not show beside the differences between machines. The tail is now the plan's: a file that misses its passes by 2% waits a whole round, which crosslinks or `plan schedule --follow` address.
 
-One `gateway_slow` remained, and caused the two slowest publications. That gateway's link carried 827 Mbit/s, and a probe of 2 MiB claimed four times that for another, from a burst of 5 ms. A probe now counts as at least 20 ms; that was not run on these machines.
+One `gateway_slow` remained, and caused the three slowest publications. That gateway's link carried 827 Mbit/s, and a probe of 2 MiB claimed four times that for another, from a burst of 5 ms. A probe now counts as at least 20 ms; that was not run on these machines.

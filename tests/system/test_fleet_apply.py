@@ -256,6 +256,19 @@ def test_outdated_cluster_file_removes_no_node(cluster):
     cluster.run_command("archive-1", "fleet", "apply", expected_status=1)
 
 
+def test_satellite_with_a_pending_transfer_is_removed_only_by_force(cluster, tmp_path):
+    cluster.kill_nodes("sat-01")
+    (tmp_path / "shard").write_text("content")
+    cluster.run_command("archive-1", "put", tmp_path / "shard", "shard")
+    [pull] = cluster.run_json("archive-1", "pull", "shard", "--stream", "data", "--to", "sat-01")["transfers"]
+    add_node(cluster, "sat-02", 2, "orbital")
+    remove_node(cluster, "sat-01")
+    (cluster.directory / "plan.csv").write_text(PLAN_HEADER + "\n")
+    assert pull["id"] in cluster.run_command("archive-1", "fleet", "apply", expected_status=1).stderr
+    assert "sat-01" in list_nodes(cluster)
+    assert apply_fleet(cluster, "--force")["removed"] == ["sat-01"]
+
+
 def test_document_of_another_fleet_key_is_refused(cluster):
     remove_path(cluster.directory / "keys/fleet_secret_key")
     assert "this node trusts" in cluster.run_command("archive-1", "fleet", "apply", expected_status=1).stderr

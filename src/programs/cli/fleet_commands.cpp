@@ -116,6 +116,21 @@ void print_revision(const ClientSession& session, const FleetRevision& revision,
                        text);
 }
 
+// A removal ends the node's transfers for good, and an outdated cluster file looks like one.
+void check_removed_nodes_are_idle(ClientSession& session, const FleetRevision& revision, const Json& nodes) {
+  for (const Json& node : nodes) {
+    const std::string name = node["name"];
+    if (node["role"] != "orbital" || std::ranges::count(revision.removed_names, name) == 0) continue;
+    const Json page =
+        session.client.get_json("/v1/status", {{"node", name}, {"state", "queued,active"}, {"limit", "1"}});
+    if (page["transfers"].empty()) continue;
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        "the cluster file lacks {}, whose transfer {} is pending; to remove that node anyway, add --force",
+        name, page["transfers"][0]["id"].get<std::string>());
+  }
+}
+
 ExitStatus run_fleet_apply(ClientSession& session, const FleetApplyOptions& options) {
   const ClusterConfig& cluster = session.cluster;
   if (session.node.role == Role::kOrbital) throw UsageError("--node must name an archive node or a station");
@@ -136,6 +151,7 @@ ExitStatus run_fleet_apply(ClientSession& session, const FleetApplyOptions& opti
   for (const std::string& name : options.restored_names)
     edit.restored_nodes.insert(cluster.get_node(name).id);
   const FleetRevision revision = revise_fleet_document(previous, edit, fleet_key);
+  if (!options.is_forced) check_removed_nodes_are_idle(session, revision, nodes);
   // After a failed load, the next run sends this version again instead of signing another with its number.
   write_fleet_document(cluster, revision.document);
   session.client.load_fleet_document(encode_fleet_document(revision.document));
@@ -152,8 +168,9 @@ void register_fleet_commands(Command root) {
   FleetApplyOptions& options = set_client_action(apply, run_fleet_apply);
   apply.add_flag("--rotate", &options.should_rotate,
                  "Have every node generate a new key; each later apply takes the next step");
-  apply.add_flag("--force", &options.is_forced,
-                 "Take a step of a rotation although it may lock some nodes out");
+  apply.add_flag(
+      "--force", &options.is_forced,
+      "Remove a node with pending transfers, or take a step of a rotation that may lock some nodes out");
   apply
       .add_option("--restore-key", &options.restored_names,
                   "Return a node to the key that `obt keygen` issued, also after its removal")
