@@ -55,12 +55,58 @@ encoding, a gateway's publication or pushes of 1 kB.
 
 **The source misses the limit: it takes 0.15 to 0.8 s/GB more, typically 0.4.** An unlimited link from five cores carried 1.55 to 1.84 GB/s in thirteen of fifteen runs, and 1.92 and 2.19 in the others; before, it carried 1.42, 2.13 and 2.24.
 
-A profile of a source on tmpfs and five cores shows only 0.053 s/GB in the cipher and 0.04 in the further CRCs, and no difference in its total: 1.37 s/GB without a key and 1.29 with one, in one run on a busy machine. So the rest is
+A profile of a source on tmpfs and five cores shows only 0.053 s/GB in the cipher and 0.04 in the further CRCs, and no difference in its total: 1.37 s/GB without a key and 1.29 with one, in one run on a busy machine. I concluded, [wrongly](#the-sources-time), that the rest was
 not the cipher's instructions. I blamed the second job, which moved each chunk to another core, and moved the encryption into the job that reads. **That gained nothing measurable**: for random pushes the
-excess went from 0.38 to 0.85, to 0.37 to 0.50, and the link's rate stayed. It saves one wake-up for each chunk, so it stays. My next guess is that the link's threads now read lines that are dirty in another
-core complex, where they read clean ones. That is untested; `perf c2c` on the idle machine would tell.
+excess went from 0.38 to 0.85, to 0.37 to 0.50, and the link's rate stayed. It saves one wake-up for each chunk, so it stays.
 
 A gateway now reads all states of a shard's fragment in one request, and verifies its segments in 16 lanes. That change was not measured by itself, and is in both columns.
+
+## The source's time
+
+The profile and the timings came from different processors. The busy machine is a Zen 5. The idle one is a Zen 3, which has VAES but no AVX-512, and there
+intel-ipsec-mb 1.3 uses 128-bit AES-NI. The source runs the cipher twice and two further CRCs over each byte.
+
+| s/GB for 64 KiB in the cache | Zen 3, six runs | Zen 5, two runs |
+|---|---|---|
+| AES-256-CTR, intel-ipsec-mb | 0.15 to 0.19 | 0.038 |
+| CRC-32C | 0.046 to 0.065 | 0.020 to 0.022 |
+| Twice each, which is the excess that was measured | about 0.43 | 0.12 |
+| **AES-256-CTR in 256-bit VAES intrinsics.** Chosen where AVX-512 is missing. | 0.075 to 0.095 | 0.068 to 0.075 |
+| AES-256-CTR, libgcrypt 1.10. As fast, but a further dependency for one function. | 0.074 to 0.085 | 0.071 to 0.079 |
+| Both cipher passes and both CRCs in one loop. A timing prototype, three runs; its output was not checked. | 0.15 to 0.21 | 0.14, one run |
+
+Generating the keystream once for both passes was rejected: the comparison would then pass with a damaged keystream.
+
+The sender's CPU s/GB by thread, for 3 GB on an unlimited link, from five cores and tmpfs, on the Zen 3. One binary, in six alternating runs; medians and ranges.
+
+| | Read threads, which encrypt | Link and send threads | All threads | GB/s |
+|---|---|---|---|---|
+| No key | 0.28 (0.23 to 0.39) | 0.76 (0.63 to 1.03) | 1.06 (0.89 to 1.46) | 2.00 (1.64 to 2.11) |
+| intel-ipsec-mb | 0.72 (0.66 to 0.77) | 0.83 (0.76 to 0.99) | 1.59 (1.47 to 1.80) | 1.62 (1.58 to 1.66) |
+| Intrinsics | 0.58 (0.49 to 0.62) | 0.91 (0.77 to 0.96) | 1.53 (1.31 to 1.61) | 1.73 (1.58 to 1.80) |
+
+The read threads' excess equals the primitives' sum, so no copy, page fault or wake-up is hidden there. The intrinsics save them 0.14 s/GB, **but in the process's total that gain is within the noise**.
+With them, the twelve differences of `encryption_cost.py` have a median of 0.33 s/GB. A gateway pays for a third CRC, because the store has none for a segment.
+
+The links, in three alternating runs with 3.8 GB (0.6 GB at 1,200 Mbit/s):
+
+| | Before encryption (ec250933) | intel-ipsec-mb | Intrinsics |
+|---|---|---|---|
+| 1,200 Mbit/s: efficiency | 0.971 to 0.985 | 0.959 to 0.981 | 0.964 to 0.978 |
+| Its CPU s/GB: sender; station | 1.47 to 1.82; 2.18 to 2.53 | 1.96 to 2.17; 1.67 to 1.91 | 1.81 to 2.21; 1.67 to 1.85 |
+| 10 Gbit/s, 5% loss: efficiency | 0.934 to 0.959 | 0.934 to 0.974 | 0.907 to 0.947 |
+| Unlimited, five cores, GB/s | 1.81 to 2.11 | 1.52 to 1.73 | 1.48 to 1.77 |
+| 25 Gbit/s, ten cores, Gbit/s | 6.4 to 12.9 | 11.3 to 13.3 | 12.3 to 14.1 |
+
+A value above the ceiling of 0.981 shows the error of timing acknowledgments over a few seconds. At 10 Gbit/s the intrinsics had the lower value in all three runs. They do the same memory accesses in less time, so I
+suspect noise or the order of the runs, but longer runs have not settled it.
+
+What stands in the way:
+
+- **0.25 s/GB on the Zen 3.** The four passes take 0.26 by themselves. One loop hides the CRCs, which use the integer units, behind the cipher, and would save 0.1. It moves the source's check into hand-written vector code, and was not built.
+- **The unlimited link is about 15% slower.** The sender uses 2.6 of its five cores, so its total CPU time is not the limit. Its link and send threads take about 0.1 s/GB more, within overlapping ranges. The cause was not found.
+  A chunk's longer latency within a fixed read-ahead, and read threads that preempt the serial send calls, are untested candidates.
+- **The second write of an incompressible file** is unchanged. Decrypting the stored payload in place would restore the hard link, but writes every byte twice too.
 
 ## Nonces
 
