@@ -1,7 +1,7 @@
 # Sweeps of simulator seeds
 
 The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with checkpoints, and none in 100 seeds for each pair of fault kinds.
-**It has not been shown.** Every failure since fc468c4 is traced. These kinds are open, each with a test that is expected to fail:
+**It has not been shown.** Besides [the kinds found since 67defd8a](#since-67defd8a), these are open, each with a test that is expected to fail:
 
 - [A replaced shard is collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md): 1 of the 58,843 seeds of fc468c4, and 1 of 103,000 of 4751058.
 - [A pull on a disk that returns follows a later pull](bugs/pull-of-returned-disk-is-overtaken.md). The checker excuses it, so the table does not count it.
@@ -38,9 +38,47 @@ The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with 
 | The same | From 1,007,300,000, with checkpoints | 1,200 | 0 |
 | The same | From 2,000,100,000, with crosslinks | 2,500 | 0 |
 | 91d5f41b | `--fault-pairs`, seed 7,310,000 | 780 | 0 |
+| 67defd8a | From 91,000,000 | 4,000 | 7 |
+| 67defd8a | 600 each from 1,091,000,000, 2,091,000,000 and 2,591,000,000 | 1,800 | 2 |
+| Near 21e5a9bc | From 95,000,000, 96,000,000 and 103,000,000 | 3,000 | 1 |
+| The same | From 2,593,000,000, with shared pulls | 440 | 0 |
+| The same | `--faults` with promotions, lost gateways and commands, from 92,000,000, 94,000,000 and 101,000,000 | 1,500 | 0 |
+| The same | `--faults` with changes of the fleet and disk losses, from 97,000,000 and 104,000,000 | 600 | 0 |
+| The same | `--faults` with restores and disk losses, from 93,000,000 | 1,000 | 1 |
+| 341929f1 | The same, from 98,000,000 | 400 | 1 |
+| 341929f1 | From 99,000,000 | 3,600 | 2 |
 
-Most failures since fc468c4 were of a new kind, and about half were faults of the product. So expect one failure in 7,000 to 30,000 fresh seeds, of a kind
-that is not listed here.
+Most failures since fc468c4 were of a new kind, and about half were faults of the product. Since the mirror and the fleet document, expect one failure in about
+2,000 fresh seeds; before them it was one in 7,000 to 30,000.
+
+## Since 67defd8a
+
+Fixed: [a lost ticket overtaken in an unnoticed restore](bugs/lost-ticket-is-overtaken-in-unnoticed-restore.md), and
+[a false `waiting_for_station_storage`](bugs/withheld-credit-is-called-full-storage.md), 7 of 5,800 seeds. Two failures were errors of the checker, which knew two documented
+outcomes for other transfers, but not for a restore: the abandonment of its push after a promotion (91000181), and a refusal after a rollback and a restart (91000726).
+
+These are **open**, and have no test.
+
+| Seed | Rate | First violation | What is known |
+|---|---|---|---|
+| 103000099 | 1 of 6,600 | A restore never appears | The promoted mirror lacked its push, and the gateway's disk was rolled back. The gateway refuses the restore as "names no push", a second before it publishes that push again. It should wait while that node's log is closed. |
+| 99000068 | 1 of 6,600 | A false `newest_file_vanished` | Not traced. It needs an early promotion. 67defd8a fails it too. |
+| 99001133 | 1 of 6,600 | A push waits for a contact forever | The satellite's only station is destroyed, and `fleet apply` then adds another. The satellite never adopts that document, and opens no pass with the new station. 67defd8a fails it too. |
+| 98000103, with `--faults store_restore,orbital_disk_loss,archive_outage,kill,damaged_record,expired_records` | 1 of 1,400 such seeds | A push stays "in custody on the ground" | A station released it and was killed. The store and the gateway were then rolled back together, and no node noticed. The satellite keeps its copy, and never sends it again. ec250933 fails 3 of 150 timings of the minimized history. |
+| 93000753, with `gateway_disk_loss` in place of `expired_records` | 1 of 1,400 such seeds | A pull is `failed` with `data_lost` | The base of its delta was [collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md). The next contact replaces the payload. ec250933 fails it too. |
+
+### Exemptions that were narrowed
+
+No seed failed because of these changes.
+
+| Excused before | Now |
+|---|---|
+| `file_missing` for any file, after any promotion | Only for a file that the promoted mirror lacked. Without any exemption, 41 of 1,300 seeds with promotions fail: that is the known issue of a gateway that kept its disk. |
+| A lost ground request, restore or command of a pull, if a promotion took any record of that pull log | Only if the promotion preceded the reply. |
+| `data_corrupted` on any node, after a holder lied | Only on another orbital node. |
+| A gateway that no longer lists what it accepted, if any ground node does | Only if a gateway does. |
+
+Still wide: a fault of the mirror counts as an error of the store until the operator's last step, also while a detached primary works. A neighbor's ranges change only metrics.
 
 ## Causes, since fc468c4
 
