@@ -11,12 +11,11 @@ constexpr Duration kMinimumFullDuration = 900ms;  // A station sends its status 
 
 GroundObstacles::GroundObstacles(const NodeContext& context, PeerTable& peers,
                                  std::function<void()> handle_change)
-    : context_(context), peers_(peers), handle_change_(std::move(handle_change)) {
-  peers.status_observers.add_observer(std::bind_front(&GroundObstacles::handle_status, this));
-  peers.contact_observers.add_observer([this](NodeId station, ContactState) {
-    full_since_times_.erase(station);
-    full_stations_.erase(station);
-  });
+    : context_(context), peers_(peers), handle_change_(std::move(handle_change)) {}
+
+void GroundObstacles::handle_contact_change(NodeId station) {
+  full_since_times_.erase(station);
+  full_stations_.erase(station);
 }
 
 void GroundObstacles::handle_status(NodeId station, const PeerStatus& status) {

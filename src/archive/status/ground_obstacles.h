@@ -15,9 +15,10 @@ class GroundObstacles {
   const std::optional<Reason>& get_archive_obstacle() const {
     return archive_obstacle_;
   }  // At the last contact.
+  void handle_contact_change(NodeId station);
+  void handle_status(NodeId station, const PeerStatus& status);
 
  private:
-  void handle_status(NodeId station, const PeerStatus& status);
   bool update_fullness(NodeId station, const PeerStatus& status);  // Returns whether is_full() has changed.
   std::optional<Reason> find_archive_obstacle() const;
 

@@ -28,11 +28,9 @@ GroundReporter::GroundReporter(NodeContext& context, PeerTable& peers, MessageRo
       summarize_node_(std::move(summarize_node)) {
   statuses_.update_observers.add_observer(
       [this](const TransferStatus& status) { unreported_ids_.insert(status.id); });
-  ledger_.release_observers.add_observer(
-      [this](const CustodyEntry& entry) { unreported_ids_.erase(entry.id); });
-  peers_.status_observers.add_observer([this](NodeId, const PeerStatus&) { handle_gateway_change(); });
-  peers_.contact_observers.add_observer([this](NodeId, ContactState) { handle_gateway_change(); });
 }
+
+void GroundReporter::handle_release(const CustodyEntry& entry) { unreported_ids_.erase(entry.id); }
 
 void GroundReporter::handle_gateway_change() {
   const NodeId gateway = peers_.select_gateway(context_.self);

@@ -14,9 +14,10 @@ class GroundReporter {
   GroundReporter(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                  StatusPublisher& statuses, RefusalReporter& refusals, const PassHistory& passes,
                  std::function<NodeSummary()> summarize_node);
+  void handle_release(const CustodyEntry& entry);
+  void handle_gateway_change();
 
  private:
-  void handle_gateway_change();
   void send_report();
   SourceStatus describe_source_status(const CustodyEntry& entry) const;
 

@@ -2,16 +2,13 @@
 
 namespace obt {
 
-NoticeSequencer::NoticeSequencer(Ledger& ledger, ClaimTracker& claims, ClaimAuditor& auditor,
-                                 StatusPublisher& statuses,
+NoticeSequencer::NoticeSequencer(Ledger& ledger, ClaimAuditor& auditor, StatusPublisher& statuses,
                                  std::function<void(const FinalNotice&)> apply_notice)
     : ledger_(ledger), auditor_(auditor), apply_notice_(std::move(apply_notice)) {
   for (const auto& [id, entry] : ledger_.get_entries()) {
     if (entry.direction == Direction::kPush && entry.manifest && !entry.is_closed()) add_push(entry);
   }
   statuses.final_observers.add_observer([this](const TransferStatus& status) { remove_push(status.id); });
-  ledger_.release_observers.add_observer([this](const CustodyEntry& entry) { remove_push(entry.id); });
-  claims.signal_observers.add_observer(std::bind_front(&NoticeSequencer::handle_reply, this));
 }
 
 void NoticeSequencer::add_push(const CustodyEntry& entry) {

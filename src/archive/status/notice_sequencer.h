@@ -10,19 +10,19 @@ namespace obt {
 
 class NoticeSequencer {
  public:
-  NoticeSequencer(Ledger& ledger, ClaimTracker& claims, ClaimAuditor& auditor, StatusPublisher& statuses,
+  NoticeSequencer(Ledger& ledger, ClaimAuditor& auditor, StatusPublisher& statuses,
                   std::function<void(const FinalNotice&)> apply_notice);
 
   void add_push(const CustodyEntry& entry);
   void handle_notice(NodeId gateway, const FinalNotice& notice);
+  void remove_push(const TransferId& id);
+  void handle_reply(NodeId peer, const CustodySignal& signal);
 
  private:
   // A stream's pushes that may yet become visible, by submission index and id, each with its deferred notice.
   using Queue = std::map<std::pair<std::uint64_t, TransferId>, std::optional<FinalNotice>>;
 
   const CustodyEntry* find_queued_push(const TransferId& id);
-  void remove_push(const TransferId& id);
-  void handle_reply(NodeId peer, const CustodySignal& signal);
   void apply_ready_notices();
 
   Ledger& ledger_;

@@ -22,9 +22,6 @@ StationReporter::StationReporter(const NodeContext& context, PeerTable& peers, M
     changed_ids_.insert(pass.get_id());
     schedule_report();
   });
-  peers.contact_observers.add_observer([this](NodeId peer, ContactState state) {
-    if (context_.is_gateway(peer)) handle_gateway_contact(peer, state);
-  });
 }
 
 void StationReporter::schedule_report() { report_timer_.arm_after(kStationReportInterval); }

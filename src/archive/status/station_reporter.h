@@ -13,9 +13,9 @@ class StationReporter {
                   std::function<NodeSummary()> summarize_node);
 
   void schedule_report();
+  void handle_gateway_contact(NodeId gateway, ContactState state);
 
  private:
-  void handle_gateway_contact(NodeId gateway, ContactState state);
   void start_reports();
   void send_reports(const PassHistory::Records& changed_passes);
   void send_report(NodeId gateway, const PassHistory::Records& passes);

@@ -63,9 +63,60 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
     }
     for (const TransferCommand& command : list.commands) handle_command(command);
   });
-  agent_.claims.signal_observers.add_observer(
-      [this](NodeId, const CustodySignal&) { last_signal_time_ = agent_.get_wall_time(); });
-  agent_.peers.contact_observers.add_observer([this](NodeId, ContactState) { statuses_.schedule_updates(); });
+  agent_.context.listener = this;
+  // These must precede the engine's PassRecorder and FleetDistributor, and a listener follows all observers.
+  agent_.peers.contact_observers.add_observer(std::bind_front(&OrbitalRole::apply_contact_change, this));
+  agent_.peers.status_observers.add_observer(std::bind_front(&OrbitalRole::apply_peer_status, this));
+}
+
+void OrbitalRole::handle_entry_events(CustodyEntry& entry, const EntryEvents& events) {
+  using enum EntryEvent;
+  // A step may release the entry.
+  const auto is_due = [&, id = entry.id, address = &entry](EntryEvents triggers) {
+    return events.intersects(triggers) && agent_.ledger.find_entry(id) == address;
+  };
+  if (is_due({kClaimChanged, kSendAborted, kAuditDue})) bypass_.count_bytes(entry);
+  if (is_due(kSendEvents)) downlink_.offer_entry(entry);
+  if (is_due(kHoldingEvents)) pull_planner_.handle_holding_change(entry);
+}
+
+void OrbitalRole::handle_entry_release(const CustodyEntry& entry) {
+  base_supplier_.handle_release(entry);
+  bypass_.handle_release(entry);
+  downlink_.handle_release(entry);
+  notices_.remove_push(entry.id);
+  reporter_.handle_release(entry);
+}
+
+void OrbitalRole::handle_custody_signal(NodeId peer, const CustodySignal& signal) {
+  const bool is_gateway = agent_.context.is_gateway(peer);
+  if (agent_.context.is_station(peer)) bypass_.handle_station_signal(peer, signal);
+  if (is_gateway && signal.query_nonce != 0) downlink_.resend_missing_manifests(peer, signal);
+  if (is_gateway && agent_.auditor.is_query_recent(signal.query_nonce)) {
+    bypass_.handle_gateway_reply(peer, signal);
+    revoker_.revoke_silent_custodians(signal);
+  }
+  notices_.handle_reply(peer, signal);
+  last_signal_time_ = agent_.get_wall_time();
+}
+
+void OrbitalRole::apply_contact_change(NodeId peer, ContactState state) {
+  bypass_.handle_contact_change(peer, state);
+  downlink_.offer_all_entries();
+  pull_planner_.handle_contact_state(peer, state);
+  ground_obstacles_.handle_contact_change(peer);
+  reporter_.handle_gateway_change();
+  statuses_.schedule_updates();
+}
+
+void OrbitalRole::apply_peer_status(NodeId peer, const PeerStatus& status) {
+  chain_.handle_peer_status(peer, status);
+  base_reporter_.schedule_offers();
+  bypass_.handle_peer_status(peer, status);
+  offers_.schedule_report();
+  pull_planner_.handle_peer_status(peer);
+  ground_obstacles_.handle_status(peer, status);
+  reporter_.handle_gateway_change();
 }
 
 void OrbitalRole::submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,

@@ -20,7 +20,7 @@
 
 namespace obt {
 
-class OrbitalRole final : public TransferEndpoint {
+class OrbitalRole final : public TransferEndpoint, private CustodyListener {
  public:
   explicit OrbitalRole(const RoleServices& services);
 
@@ -39,6 +39,13 @@ class OrbitalRole final : public TransferEndpoint {
   PassLoad get_pass_load(NodeId station) const override;
 
  private:
+  void handle_entry_events(CustodyEntry& entry, const EntryEvents& events) override;
+  void handle_entry_release(const CustodyEntry& entry) override;
+  void handle_custody_signal(NodeId peer, const CustodySignal& signal) override;
+  void handle_pause_change() override { downlink_.offer_all_entries(); }
+  void apply_contact_change(NodeId peer, ContactState state);
+  void apply_peer_status(NodeId peer, const PeerStatus& status);
+
   bool admit_manifest(const Manifest& manifest) override;
   bool admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) override;
   bool is_released(const TransferId& id) const override { return catalog_.has_final_status(id); }
@@ -104,8 +111,8 @@ class OrbitalRole final : public TransferEndpoint {
   StationBypass bypass_{agent_.context, *agent_.link,   agent_.peers, agent_.ledger,
                         agent_.claims,  agent_.auditor, schedule_};
   DownlinkSelector downlink_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
-                             agent_.claims,  agent_.flows, schedule_,     bypass_};
-  ClaimRevoker revoker_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.auditor, bypass_};
+                             agent_.flows,   schedule_,    bypass_};
+  ClaimRevoker revoker_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, bypass_};
   OfferReceiver offers_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
                         catalog_,       statuses_,    inbox_};
   PullReserver pull_reserver_{agent_.context.loop, agent_.ledger, statuses_, schedule_, inbox_, inbox_space_};
@@ -120,7 +127,7 @@ class OrbitalRole final : public TransferEndpoint {
   OutcomeWitness outcome_witness_;
   RefusalReporter refusals_;
   GroundObstacles ground_obstacles_{agent_.context, agent_.peers, [this] { statuses_.schedule_updates(); }};
-  NoticeSequencer notices_{agent_.ledger, agent_.claims, agent_.auditor, statuses_,
+  NoticeSequencer notices_{agent_.ledger, agent_.auditor, statuses_,
                            std::bind_front(&OrbitalRole::apply_final_notice, this)};
   GroundReporter reporter_;
   std::map<TransferId, Reason> push_failures_;           // As the gateway last reported them.

@@ -33,9 +33,6 @@ StationRole::StationRole(const RoleServices& services)
     if (pass.is_open) return_detector_.sample_link(pass.node);
   });
   serve_survey_queries(agent_.context, agent_.router, agent_.ledger, scope_);
-  agent_.claims.signal_observers.add_observer(std::bind_front(&StationRole::release_empty_pushes, this));
-  agent_.claims.signal_observers.add_observer(
-      std::bind_front(&ShardCache::release_unknown_pulls, &shard_cache_));
   agent_.router.add_handler<FinalNotice>(
       [this, &receipts = services.receipts](const MessageOrigin& origin, const FinalNotice& notice) {
         if (receipts.accept_receipt(origin, notice.receipt)) handle_final_notice(origin, notice);
@@ -43,19 +40,43 @@ StationRole::StationRole(const RoleServices& services)
   agent_.claims.acknowledgment_observers.add_observer(
       std::bind_front(&PushForwarder::record_acknowledgment, &forwarder_));
   forwarder_.replication_observers.add_observer(std::bind_front(&SignalMerger::record_change, &merger_));
-  agent_.peers.ownership_observers.add_observer([this] { statuses_.schedule_updates(); });
-  agent_.ledger.subscribe(kHoldingEvents, [this](const CustodyEntry&) { reporter_.schedule_report(); });
-  agent_.ledger.release_observers.add_observer([this](const CustodyEntry& entry) {
-    catalog_.erase_status(entry.id);
-    reporter_.schedule_report();
-  });
-  agent_.peers.contact_observers.add_observer([this](NodeId peer, ContactState state) {
-    status_timer_.arm_after(kBacklogStatusInterval);
-    scope_.handle_contact_change(peer, state);
-  });
-  agent_.peers.status_observers.add_observer([this](NodeId peer, const PeerStatus& status) {
-    if (agent_.context.is_gateway(peer)) scope_.handle_generation(peer, status.scope_generation);
-  });
+  agent_.context.listener = this;
+  // These must precede the engine's PassRecorder and FleetDistributor, and a listener follows all observers.
+  agent_.peers.contact_observers.add_observer(std::bind_front(&StationRole::apply_contact_change, this));
+  agent_.peers.status_observers.add_observer(std::bind_front(&StationRole::apply_peer_status, this));
+}
+
+void StationRole::handle_entry_events(CustodyEntry&, const EntryEvents& events) {
+  if (events.intersects(kHoldingEvents)) reporter_.schedule_report();
+}
+
+void StationRole::handle_entry_release(const CustodyEntry& entry) {
+  catalog_.erase_status(entry.id);
+  reporter_.schedule_report();
+}
+
+void StationRole::handle_custody_signal(NodeId peer, const CustodySignal& signal) {
+  release_empty_pushes(peer, signal);
+  shard_cache_.release_unknown_pulls(peer, signal);
+}
+
+void StationRole::apply_contact_change(NodeId peer, ContactState state) {
+  shard_cache_.handle_contact_state(peer, state);
+  merger_.handle_contact_change(peer, state);
+  if (agent_.context.is_gateway(peer)) reporter_.handle_gateway_contact(peer, state);
+  status_timer_.arm_after(kBacklogStatusInterval);
+  scope_.handle_contact_change(peer, state);
+}
+
+void StationRole::apply_peer_status(NodeId peer, const PeerStatus& status) {
+  drain_.handle_peer_status(peer, status);
+  return_detector_.handle_peer_status(peer, status);
+  if (agent_.context.is_gateway(peer)) scope_.handle_generation(peer, status.scope_generation);
+}
+
+void StationRole::handle_ownership_change() {
+  shard_cache_.handle_ownership_change();
+  statuses_.schedule_updates();
 }
 
 bool StationRole::set_draining(bool is_draining) {

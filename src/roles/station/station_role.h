@@ -16,7 +16,7 @@
 
 namespace obt {
 
-class StationRole final : public NodeRole {
+class StationRole final : public NodeRole, private CustodyListener {
  public:
   explicit StationRole(const RoleServices& services);
 
@@ -29,6 +29,13 @@ class StationRole final : public NodeRole {
   void handle_plan_change(const ContactPlan& local_plan) override { scope_.handle_plan_change(local_plan); }
 
  private:
+  void handle_entry_events(CustodyEntry& entry, const EntryEvents& events) override;
+  void handle_entry_release(const CustodyEntry& entry) override;
+  void handle_custody_signal(NodeId peer, const CustodySignal& signal) override;
+  void handle_ownership_change() override;
+  void apply_contact_change(NodeId peer, ContactState state);
+  void apply_peer_status(NodeId peer, const PeerStatus& status);
+
   void handle_announced_epoch(NodeId, std::uint64_t epoch, bool) override {
     released_pushes_.remove_other_epochs(epoch);
   }
@@ -72,7 +79,7 @@ class StationRole final : public NodeRole {
                          agent_.router,  agent_.ledger, agent_.flows};
   PushForwarder forwarder_{agent_.context,  agent_.peers, agent_.ledger, agent_.storage, agent_.signals,
                            agent_.receiver, agent_.flows, topology_,     replicator_};
-  DrainReporter drain_{agent_.context, agent_.peers, agent_.ledger, forwarder_, agent_.signals};
+  DrainReporter drain_{agent_.context, agent_.ledger, forwarder_, agent_.signals};
   ReturnDetector return_detector_{agent_};
   DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
   PayloadDeduplicator deduplicator_{agent_.context, agent_.ledger, agent_.storage, agent_.receiver};

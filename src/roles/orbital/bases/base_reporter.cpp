@@ -20,9 +20,10 @@ BaseReporter::BaseReporter(const NodeContext& context, PeerTable& peers, Message
   registry.registration_observers.add_observer([this](const CustodyEntry& entry) {
     if (entry.manifest->position) own_chains_.insert(entry.manifest->position.chain);
   });
-  peers.status_observers.add_observer([this](NodeId, const PeerStatus&) {
-    if (!offer_timer_.is_armed() && bases_.has_unconfirmed_copies()) offer_timer_.arm_after(0s);
-  });
+}
+
+void BaseReporter::schedule_offers() {
+  if (!offer_timer_.is_armed() && bases_.has_unconfirmed_copies()) offer_timer_.arm_after(0s);
 }
 
 void BaseReporter::send_offer() {

@@ -11,6 +11,7 @@ class BaseReporter {
  public:
   BaseReporter(const NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                const Catalog& catalog, TransferRegistry& registry, BaseCache& bases);
+  void schedule_offers();
 
  private:
   void send_offer();

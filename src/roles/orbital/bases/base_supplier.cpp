@@ -38,9 +38,10 @@ BaseSupplier::BaseSupplier(NodeContext& context, FileSystem& file_system, Messag
     if (entry.direction == Direction::kPush && is_supply_stream(entry.manifest->stream) && !entry.is_closed())
       resume_supply(entry);
   }
-  ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
-    if (entry.manifest) end_supply(*entry.manifest);
-  });
+}
+
+void BaseSupplier::handle_release(const CustodyEntry& entry) {
+  if (entry.manifest) end_supply(*entry.manifest);
 }
 
 void BaseSupplier::resume_supply(const CustodyEntry& entry) {

@@ -21,6 +21,7 @@ class BaseSupplier {
   bool is_supplying(const BaseFile& base) const { return supplies_.contains(format_supply_stream(base)); }
   // Of a transfer that has an external payload in the ledger.
   void read_fragment(const CustodyEntry& entry, Range range, const CustodyPolicy::ReadCallback& callback);
+  void handle_release(const CustodyEntry& entry);
 
  private:
   struct Supply {

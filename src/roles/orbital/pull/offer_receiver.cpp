@@ -22,9 +22,9 @@ OfferReceiver::OfferReceiver(NodeContext& context, PeerTable& peers, MessageRout
   router_.add_handler<InboxCheck>(std::bind_front(&OfferReceiver::handle_inbox_check, this));
   inbox_.get_queue().pull_observers.add_observer(
       [this](const CustodyEntry&) { report_timer_.arm_after(kReportInterval); });
-  peers_.status_observers.add_observer(
-      [this](NodeId, const PeerStatus&) { report_timer_.arm_after(kReportInterval); });
 }
+
+void OfferReceiver::schedule_report() { report_timer_.arm_after(kReportInterval); }
 
 void OfferReceiver::handle_offers(const MessageOrigin& origin, const PullOfferList& list) {
   if (!context_.is_gateway(origin.node)) return;

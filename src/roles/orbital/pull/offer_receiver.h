@@ -10,6 +10,7 @@ class OfferReceiver {
  public:
   OfferReceiver(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                 Catalog& catalog, StatusPublisher& statuses, Inbox& inbox);
+  void schedule_report();
 
  private:
   void handle_offers(const MessageOrigin& origin, const PullOfferList& list);

@@ -44,14 +44,15 @@ PullPlanner::PullPlanner(NodeContext& context, LinkLayer& link, PeerTable& peers
   queue_.rank_observers.add_observer([this] { schedule_update(/*is_urgent=*/true); });
   queue_.pull_observers.add_observer(
       [this](const CustodyEntry& entry) { schedule_update(/*is_urgent=*/entry.find_content() == nullptr); });
-  ledger_.subscribe(kHoldingEvents, [this](const CustodyEntry& entry) {
-    if (entry.direction == Direction::kPull) schedule_update(/*is_urgent=*/entry.find_content() == nullptr);
-  });
-  peers_.status_observers.add_observer([this](NodeId station, const PeerStatus&) {
-    if (!is_stalled(station)) schedule_update(/*is_urgent=*/false);
-  });
   context_.link_obstacles.grant_observers.add_observer([this] { schedule_update(/*is_urgent=*/true); });
-  peers_.contact_observers.add_observer(std::bind_front(&PullPlanner::handle_contact_state, this));
+}
+
+void PullPlanner::handle_peer_status(NodeId station) {
+  if (!is_stalled(station)) schedule_update(/*is_urgent=*/false);
+}
+
+void PullPlanner::handle_holding_change(const CustodyEntry& entry) {
+  if (entry.direction == Direction::kPull) schedule_update(/*is_urgent=*/entry.find_content() == nullptr);
 }
 
 std::vector<const CustodyEntry*> PullPlanner::list_waiting_pulls() const {

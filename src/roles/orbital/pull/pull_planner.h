@@ -16,6 +16,9 @@ class PullPlanner {
   bool is_granted(const TransferId& id) const { return !unite_grants(id, kNoNode).empty(); }
   // The next pulls in send order that have ranges which no station has been asked for.
   std::vector<const CustodyEntry*> list_waiting_pulls() const;
+  void handle_holding_change(const CustodyEntry& entry);
+  void handle_peer_status(NodeId station);
+  void handle_contact_state(NodeId station, ContactState state);
 
  private:
   struct StationGrant {
@@ -29,7 +32,6 @@ class PullPlanner {
     bool is_without_gateway = false;  // When `ranges` was computed.
   };
 
-  void handle_contact_state(NodeId station, ContactState state);
   bool needs_uplink(const CustodyEntry& entry) const;
   bool needs_reply(const CustodyEntry& entry) const;
   bool lacks_gateway(NodeId station) const;

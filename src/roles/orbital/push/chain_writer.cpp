@@ -36,11 +36,12 @@ ChainWriter::ChainWriter(NodeContext& context, PeerTable& peers, MessageRouter& 
   });
   start_chain();
   router_.add_handler<ChainNotice>(std::bind_front(&ChainWriter::handle_notice, this));
-  peers_.status_observers.add_observer([this](NodeId station, const PeerStatus& status) {
-    if (status.gateway != kNoNode) gateway_times_[station] = context_.get_wall_time();
-    if (!report_timer_.is_armed()) report_timer_.arm_after(0s);
-  });
   pass_timer_.arm_after(0s);
+}
+
+void ChainWriter::handle_peer_status(NodeId station, const PeerStatus& status) {
+  if (status.gateway != kNoNode) gateway_times_[station] = context_.get_wall_time();
+  if (!report_timer_.is_armed()) report_timer_.arm_after(0s);
 }
 
 void ChainWriter::start_chain() {

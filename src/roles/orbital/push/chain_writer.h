@@ -23,6 +23,7 @@ class ChainWriter {
                                       const std::optional<TransferId>& id = {}) const;
   // The same for a new push. It is not blocked by a push that it may repair.
   std::optional<Reason> find_upload_blockage(const Manifest& manifest) const;
+  void handle_peer_status(NodeId station, const PeerStatus& status);
 
   ObserverList<> wait_observers;
 

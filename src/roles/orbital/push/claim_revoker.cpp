@@ -28,15 +28,8 @@ Duration compute_repair_timeout(Duration pass_duration, Duration resend_time, Du
 }
 
 ClaimRevoker::ClaimRevoker(NodeContext& context, const PeerTable& peers, Ledger& ledger, ClaimTracker& claims,
-                           const ClaimAuditor& auditor, StationBypass& bypass)
-    : context_(context), peers_(peers), ledger_(ledger), claims_(claims), bypass_(bypass) {
-  claims.signal_observers.add_observer(
-      [this, &auditor, &bypass](NodeId custodian, const CustodySignal& signal) {
-        if (!context_.is_gateway(custodian) || !auditor.is_query_recent(signal.query_nonce)) return;
-        bypass.handle_gateway_reply(custodian, signal);
-        revoke_silent_custodians(signal);
-      });
-}
+                           const StationBypass& bypass)
+    : context_(context), peers_(peers), ledger_(ledger), claims_(claims), bypass_(bypass) {}
 
 bool ClaimRevoker::is_repair_due(NodeId custodian, Duration ground_silence) const {
   if (ground_silence == Duration::max()) return true;

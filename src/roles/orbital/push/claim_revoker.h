@@ -13,11 +13,11 @@ Duration compute_repair_timeout(Duration pass_duration, Duration resend_time, Du
 class ClaimRevoker {
  public:
   ClaimRevoker(NodeContext& context, const PeerTable& peers, Ledger& ledger, ClaimTracker& claims,
-               const ClaimAuditor& auditor, StationBypass& bypass);
+               const StationBypass& bypass);
+  void revoke_silent_custodians(const CustodySignal& gateway_reply);
 
  private:
   bool is_repair_due(NodeId custodian, Duration ground_silence) const;
-  void revoke_silent_custodians(const CustodySignal& gateway_reply);
 
   NodeContext& context_;
   const PeerTable& peers_;

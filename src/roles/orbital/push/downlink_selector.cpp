@@ -23,8 +23,8 @@ bool has_payload_choice(const Manifest& request) {
 }  // namespace
 
 DownlinkSelector::DownlinkSelector(NodeContext& context, PeerTable& peers, MessageRouter& router,
-                                   Ledger& ledger, ClaimTracker& claims, FlowTable& flows,
-                                   TransferSchedule& schedule, StationBypass& bypass)
+                                   Ledger& ledger, FlowTable& flows, TransferSchedule& schedule,
+                                   StationBypass& bypass)
     : loop_(context.loop),
       obstacles_(context.link_obstacles),
       peers_(peers),
@@ -43,20 +43,13 @@ DownlinkSelector::DownlinkSelector(NodeContext& context, PeerTable& peers, Messa
     if (entry.direction == Direction::kPush && entry.manifest)
       pushes_by_digest_.emplace(entry.manifest->content->sha256, id);
   }
-  ledger_.release_observers.add_observer(std::bind_front(&DownlinkSelector::handle_release, this));
-  ledger_.subscribe(kSendEvents, std::bind_front(&DownlinkSelector::offer_entry, this));
   schedule_.rank_observers.add_observer(std::bind_front(&DownlinkSelector::offer_entry, this));
-  peers_.contact_observers.add_observer([this](NodeId, ContactState) { offer_all_entries(); });
   schedule_.withholding_observers.add_observer([this] { offer_all_entries(); });
-  peers_.pause_observers.add_observer([this] { offer_all_entries(); });
   bypass.change_observers.add_observer([this] { offer_all_entries(); });
   context.link_obstacles.change_observers.add_observer([this] { offer_all_entries(); });
   context.link_obstacles.grant_observers.add_observer([this] { handle_grant_change(); });
   schedule_.order_observers.add_observer([this] {
     for (const NodeId station : list_stations()) flows_.get_flow(station).update_ranks();
-  });
-  claims.signal_observers.add_observer([this, &context](NodeId custodian, const CustodySignal& signal) {
-    if (context.is_gateway(custodian) && signal.query_nonce != 0) resend_missing_manifests(custodian, signal);
   });
 }
 

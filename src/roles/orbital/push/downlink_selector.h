@@ -18,7 +18,7 @@ struct WaitingPushes {
 class DownlinkSelector {
  public:
   DownlinkSelector(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                   ClaimTracker& claims, FlowTable& flows, TransferSchedule& schedule, StationBypass& bypass);
+                   FlowTable& flows, TransferSchedule& schedule, StationBypass& bypass);
 
   void add_new_push(const CustodyEntry& entry);
   // False if the archive cannot have every byte of the push, neither from it nor from a push of the same
@@ -31,22 +31,22 @@ class DownlinkSelector {
   const Manifest* select_manifest(const CustodyEntry& entry, NodeId station) const;
   IntervalSet select_ranges(const CustodyEntry& entry, NodeId station) const;
   IntervalSet select_fallback_ranges(const CustodyEntry& entry, NodeId station) const;
+  void handle_release(const CustodyEntry& entry);
+  void offer_entry(const CustodyEntry& entry);
+  void offer_all_entries();
+  void resend_missing_manifests(NodeId gateway, const CustodySignal& gateway_reply);
 
  private:
   // Whether this process accepted the push and has never sent some range of it.
   bool has_unsent_ranges(const TransferId& id) const { return !unsent_ranges_.get(id).empty(); }
   std::vector<const CustodyEntry*> list_equal_pushes(const CustodyEntry& entry) const;
-  void handle_release(const CustodyEntry& entry);
   bool is_usable(NodeId station) const;
   bool is_sending_blind() const;
   bool may_start_ranges(NodeId station) const;
   std::vector<NodeId> list_stations() const;
   void handle_grant_change();
-  void offer_all_entries();
   void repeat_blind_manifests();
   bool may_send_payload(const CustodyEntry& entry, NodeId station) const;
-  void offer_entry(const CustodyEntry& entry);
-  void resend_missing_manifests(NodeId gateway, const CustodySignal& gateway_reply);
 
   EventLoop& loop_;
   const LinkObstacles& obstacles_;

@@ -31,28 +31,25 @@ StationBypass::StationBypass(NodeContext& context, const LinkLayer& link, PeerTa
       ledger_(ledger),
       claims_(claims),
       auditor_(auditor),
-      schedule_(schedule) {
-  ledger.subscribe({EntryEvent::kClaimChanged, EntryEvent::kSendAborted, EntryEvent::kAuditDue},
-                   std::bind_front(&StationBypass::count_bytes, this));
-  ledger.release_observers.add_observer([this](const CustodyEntry& entry) {
-    for (const auto& [peer, progress] : entry.peers) {
-      Custodian& state = custodians_[peer];
-      for (ByteTotal* total : {&state.exclusive_bytes, &state.unacknowledged_bytes, &state.bypassable_bytes})
-        total->set_bytes(entry.id, 0);
-    }
-  });
-  claims.signal_observers.add_observer([this](NodeId custodian, const CustodySignal& signal) {
-    if (context_.is_station(custodian)) handle_station_signal(custodian, signal);
-  });
-  peers.contact_observers.add_observer([this](NodeId station, ContactState state) {
-    if (state == ContactState::kOpen) end_bypass(custodians_[station]);
-  });
-  peers.status_observers.add_observer([this](NodeId station, const PeerStatus& status) {
-    custodians_[station].had_gateway = status.gateway != kNoNode;
-    if (status.gateway == kNoNode) return;
-    if (status.backlog_units == 0 && is_bypassed(station)) end_bypass(custodians_[station]);
-    if (!audit_timer_.is_armed()) audit_timer_.arm_after(0s);
-  });
+      schedule_(schedule) {}
+
+void StationBypass::handle_peer_status(NodeId station, const PeerStatus& status) {
+  custodians_[station].had_gateway = status.gateway != kNoNode;
+  if (status.gateway == kNoNode) return;
+  if (status.backlog_units == 0 && is_bypassed(station)) end_bypass(custodians_[station]);
+  if (!audit_timer_.is_armed()) audit_timer_.arm_after(0s);
+}
+
+void StationBypass::handle_contact_change(NodeId station, ContactState state) {
+  if (state == ContactState::kOpen) end_bypass(custodians_[station]);
+}
+
+void StationBypass::handle_release(const CustodyEntry& entry) {
+  for (const auto& [peer, progress] : entry.peers) {
+    Custodian& state = custodians_[peer];
+    for (ByteTotal* total : {&state.exclusive_bytes, &state.unacknowledged_bytes, &state.bypassable_bytes})
+      total->set_bytes(entry.id, 0);
+  }
 }
 
 void StationBypass::count_bytes(const CustodyEntry& entry) {

@@ -25,6 +25,11 @@ class StationBypass {
   std::uint64_t get_unacknowledged_bytes(NodeId custodian) const;  // Among those.
   // The reply must be recent. It has updated the gateway's claims, so no forwarded range is sent again.
   void handle_gateway_reply(NodeId gateway, const CustodySignal& reply);
+  void count_bytes(const CustodyEntry& entry);
+  void handle_station_signal(NodeId station, const CustodySignal& signal);
+  void handle_release(const CustodyEntry& entry);
+  void handle_contact_change(NodeId station, ContactState state);
+  void handle_peer_status(NodeId station, const PeerStatus& status);
 
   ObserverList<> change_observers;  // is_bypassed() has changed for a station.
 
@@ -42,8 +47,6 @@ class StationBypass {
     bool is_bypassed = false;
   };
 
-  void count_bytes(const CustodyEntry& entry);
-  void handle_station_signal(NodeId station, const CustodySignal& signal);
   NodeId find_alternative(NodeId station) const;
   Duration get_oldest_age(const Custodian& state) const;
   Duration estimate_resend_time(NodeId alternative, std::uint64_t size_bytes) const;

@@ -41,10 +41,6 @@ ShardCache::ShardCache(NodeContext& context, PeerTable& peers, MessageRouter& ro
         nodes_[entry->orbital_node].withheld_ids.insert(id);
     }
   });
-  peers_.contact_observers.add_observer(std::bind_front(&ShardCache::handle_contact_state, this));
-  peers_.ownership_observers.add_observer([this] {
-    for (const auto& [orbital_node, node] : nodes_) schedule_update(orbital_node, 0s);
-  });
   demands_.demand_observers.add_observer(
       [this](const CustodyEntry& entry) { storage_.update_evictable_bytes(entry); });
   ledger_.release_observers.add_observer(std::bind_front(&ShardCache::handle_release, this));
@@ -56,6 +52,10 @@ ShardCache::ShardCache(NodeContext& context, PeerTable& peers, MessageRouter& ro
       return;
     schedule_update(entry.orbital_node, kUpdateInterval);
   });
+}
+
+void ShardCache::handle_ownership_change() {
+  for (const auto& [orbital_node, node] : nodes_) schedule_update(orbital_node, 0s);
 }
 
 IntervalSet ShardCache::select_evictable_ranges(const CustodyEntry& entry) const {

@@ -18,6 +18,8 @@ class ShardCache {
   IntervalSet select_evictable_ranges(const CustodyEntry& entry) const;
   bool is_withheld(const CustodyEntry& entry) const;
   void release_unknown_pulls(NodeId peer, const CustodySignal& signal);
+  void handle_contact_state(NodeId peer, ContactState state);
+  void handle_ownership_change();
 
  private:
   struct NodeState {
@@ -35,7 +37,6 @@ class ShardCache {
   void handle_demand(const MessageOrigin& origin, const Demand& demand);
   void discard_suspect_payload(NodeId orbital_node, const DemandItem& item);
   void handle_prefetch_list(const MessageOrigin& origin, const PrefetchList& list);
-  void handle_contact_state(NodeId peer, ContactState state);
   void handle_contact_change(const CustodyEntry& entry);
   void handle_release(const CustodyEntry& entry);
   void schedule_update(NodeId orbital_node, Duration delay);

@@ -12,20 +12,20 @@ constexpr Duration kHandoverCheckInterval = 500ms;
 
 }  // namespace
 
-DrainReporter::DrainReporter(NodeContext& context, PeerTable& peers, const Ledger& ledger,
-                             PushForwarder& forwarder, SignalSender& signals)
+DrainReporter::DrainReporter(NodeContext& context, const Ledger& ledger, PushForwarder& forwarder,
+                             SignalSender& signals)
     : context_(context),
       ledger_(ledger),
       forwarder_(forwarder),
       signals_(signals),
-      state_(read_node_record<StoredState>(context.store, kStateRecord)) {
-  peers.status_observers.add_observer([this](NodeId peer, const PeerStatus& status) {
-    if (!context_.is_gateway(peer)) return;
-    has_gateway_status_ = true;
-    if (!status.service || (logged_service_ && status.service->version <= logged_service_->version)) return;
-    logged_service_ = status.service;
-    update_report();
-  });
+      state_(read_node_record<StoredState>(context.store, kStateRecord)) {}
+
+void DrainReporter::handle_peer_status(NodeId peer, const PeerStatus& status) {
+  if (!context_.is_gateway(peer)) return;
+  has_gateway_status_ = true;
+  if (!status.service || (logged_service_ && status.service->version <= logged_service_->version)) return;
+  logged_service_ = status.service;
+  update_report();
 }
 
 void DrainReporter::set_draining(bool is_draining) {

@@ -8,8 +8,7 @@ namespace obt {
 
 class DrainReporter {
  public:
-  DrainReporter(NodeContext& context, PeerTable& peers, const Ledger& ledger, PushForwarder& forwarder,
-                SignalSender& signals);
+  DrainReporter(NodeContext& context, const Ledger& ledger, PushForwarder& forwarder, SignalSender& signals);
 
   void set_draining(bool is_draining);
   // True while the store may list this station as drained. The station must then accept nothing new.
@@ -17,6 +16,7 @@ class DrainReporter {
   bool is_drain_pending()
       const;  // Whether the station is draining, and the store has yet to list it as drained.
   const ServiceRecord& get_report() const { return durable_report_; }  // For the PeerStatus to a gateway.
+  void handle_peer_status(NodeId peer, const PeerStatus& status);
 
  private:
   struct StoredState {

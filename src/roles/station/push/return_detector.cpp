@@ -7,15 +7,15 @@ constexpr int kClockDriftDivisor = 100;  // The rates of two monotonic clocks di
 
 }  // namespace
 
-ReturnDetector::ReturnDetector(CustodyAgent& agent) : agent_(agent) {
-  agent_.peers.status_observers.add_observer([this](NodeId peer, const PeerStatus& status) {
-    if (!agent_.context.is_gateway(peer)) return;
-    for (const auto& [node, notice] : status.decommissions) {
-      const Duration age = std::max<Duration>(notice.minimum_age, 0s);
-      command_times_.try_emplace({node, notice.nonce}, agent_.get_time() - (age - age / kClockDriftDivisor));
-    }
-    report_returns(peer);
-  });
+ReturnDetector::ReturnDetector(CustodyAgent& agent) : agent_(agent) {}
+
+void ReturnDetector::handle_peer_status(NodeId peer, const PeerStatus& status) {
+  if (!agent_.context.is_gateway(peer)) return;
+  for (const auto& [node, notice] : status.decommissions) {
+    const Duration age = std::max<Duration>(notice.minimum_age, 0s);
+    command_times_.try_emplace({node, notice.nonce}, agent_.get_time() - (age - age / kClockDriftDivisor));
+  }
+  report_returns(peer);
 }
 
 void ReturnDetector::sample_link(NodeId orbital_node) {

@@ -12,6 +12,7 @@ class ReturnDetector {
 
   void sample_link(NodeId orbital_node);  // Call it repeatedly during each pass.
   std::map<NodeId, std::uint64_t> list_returned_nodes(NodeId gateway) const;  // See PeerStatus.
+  void handle_peer_status(NodeId peer, const PeerStatus& status);
 
  private:
   struct Activity {

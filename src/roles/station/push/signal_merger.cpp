@@ -18,11 +18,12 @@ SignalMerger::SignalMerger(NodeContext& context, PeerTable& peers, MessageRouter
   receiver.stored_observers.add_observer([this](NodeId peer, const CustodyEntry& entry, Range) {
     if (peer == entry.orbital_node) record_change(entry);
   });
-  peers_.contact_observers.add_observer([this](NodeId peer, ContactState state) {
-    if (state == ContactState::kOpen || !change_times_.contains(peer)) return;
-    unposted_nodes_.insert(peer);
-    post_timer_.arm_after(0s);
-  });
+}
+
+void SignalMerger::handle_contact_change(NodeId peer, ContactState state) {
+  if (state == ContactState::kOpen || !change_times_.contains(peer)) return;
+  unposted_nodes_.insert(peer);
+  post_timer_.arm_after(0s);
 }
 
 void SignalMerger::record_change(const CustodyEntry& entry) {

@@ -12,6 +12,7 @@ class SignalMerger {
                BundleReceiver& receiver);
 
   void record_change(const CustodyEntry& entry);  // What this station would signal for `entry` has changed.
+  void handle_contact_change(NodeId peer, ContactState state);
 
  private:
   void post_signals();
