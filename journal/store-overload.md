@@ -65,5 +65,6 @@ The store's delay starts again when the first gateway recovers. A gateway with s
 ## Not solved
 
 - A spilled file is read about twice: a block's twin costs a whole chunk of up to 2 MiB.
+- The wait before `gateway_slow` ends only with a probe, so it can take two minutes. Two brief congestions with an idle link between them count as one long one.
 - A part that the server holds costs up to a minute, and its file waits for it. A second request for the last parts was not tried.
 - The run has one gateway and one pass. Several gateways, and partial files that wait for their next pass, were not measured. Those still cause spills whenever the store has time for them.

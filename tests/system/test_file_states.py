@@ -237,7 +237,8 @@ def test_satellite_keeps_a_directory_whose_members_are_changed_with_equal_times(
 
 
 @pytest.mark.parametrize("cluster", ["s3"], indirect=True)
-def test_spill_that_another_gateway_has_removed_is_no_corruption(cluster, tmp_path):
+@pytest.mark.parametrize("is_status_polled", [False, True])
+def test_spill_that_another_gateway_has_removed_is_no_corruption(cluster, tmp_path, is_status_polled):
     is_reading, is_removed, may_read_log = threading.Event(), threading.Event(), threading.Event()
 
     def delay_reads(request, body):
@@ -263,19 +264,12 @@ def test_spill_that_another_gateway_has_removed_is_no_corruption(cluster, tmp_pa
         wait_until(lambda: not list(cluster.store.glob("spill/archive-1/*")))
         is_removed.set()
         cluster.processes["archive-1"].send_signal(signal.SIGCONT)
-        states = []
-
-        # Without their logs both gateways are impaired, so archive-1 then answers from its own catalog.
-        def are_gateways_impaired():
-            problems = [
-                str(cluster.run_json(node, "status")["problems"]) for node in ("archive-1", "archive-2")
-            ]
-            states.append(cluster.get_status(transfer)["state"])
-            return all("store_unavailable" in text for text in problems)
-
-        states.append(cluster.get_status(transfer)["state"])
-        wait_until(are_gateways_impaired)
-        assert states == sorted(states, key=lambda state: state == "visible")
+        was_visible = is_status_polled and cluster.get_status(transfer)["state"] == "visible"
+        cluster.kill_nodes("archive-2")  # archive-1 then answers from its own catalog.
+        if was_visible:
+            assert cluster.get_status(transfer)["state"] == "visible"
+        else:
+            wait_until(lambda: cluster.get_status(transfer)["custody_bytes"] < 1_000_000)
         may_read_log.set()
         cluster.wait_for_file(transfer)
         assert read_counter(cluster, "archive-1", "corrupt_bytes") == 0

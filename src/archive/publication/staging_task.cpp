@@ -261,7 +261,7 @@ bool StagingTask::may_retry_step(const RunningStep& step, const Error& error) co
     return false;
   const MonotonicTime now = environment_.loop.get_time();
   return now - step.first_failure_time.value_or(now) <
-         *compute_transmission_time(written_bytes_, kMaximumWastedRate);
+         std::min(*compute_transmission_time(written_bytes_, kMaximumWastedRate), kMaximumStagingRetryDelay);
 }
 
 void StagingTask::submit_work(JobKind kind, BlockingJob job, EventLoop::Completion completion,

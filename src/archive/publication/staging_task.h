@@ -29,6 +29,7 @@ struct StagingTarget {
 
 // After repeated failures, the attempts to stage a file write at most at this rate.
 inline constexpr BitRate kMaximumWastedRate = BitRate::from_mbps(100);
+inline constexpr Duration kMaximumStagingRetryDelay = 10min;
 
 struct MissingBase {};
 

@@ -12,7 +12,6 @@ constexpr std::size_t kMaximumStagingTasks = 12;
 constexpr std::uint64_t kMaximumStagingBytes = 32 * kMebibyte;
 // Decoding a block of a text shard takes one core for seconds, so more compressed files run at once.
 constexpr std::uint64_t kDecodedBytesDivisor = 8;
-constexpr Duration kMaximumStagingRetryDelay = 10min;
 
 // What occupies a path may be the only copy of a published file whose record is lost.
 Error append_remedy(const Error& error, bool is_inbox) {
@@ -95,7 +94,8 @@ bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence
         context_, target, manifest, transfer.source,
         std::bind_front(&StreamPublisher::handle_staging_result, this, manifest.id),
         [this, id = manifest.id](const std::optional<Error>& error) {
-          set_staging_error(transfers_.at(id), error);
+          if (!error || !blocking_id_ || !order_.is_before(*blocking_id_, id))
+            set_staging_error(transfers_.at(id), error);
         });
   }
   if (!load.has_unwritten_file || transfer.is_superseded) transfer.task->allow_base_retention();

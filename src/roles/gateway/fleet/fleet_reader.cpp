@@ -229,8 +229,13 @@ void FleetReader::add_page(Listing& listing, NodeId gateway, RpcResult<StatusPag
     listing.next_queries.erase(gateway);
   }
   for (TransferStatus& status : page.statuses) {
+    const TransferState listed_state = status.state;
     if (gateway != context_.self) localize_status(status);
     retain_outcome(status);
+    const auto& states = listing.query.states;
+    if (!is_final(listed_state) && is_final(status.state) && !states.empty() &&
+        std::ranges::count(states, status.state) == 0)
+      continue;
     const TransferId id = status.id;
     listing.matches.try_emplace(listing.matches.end(), id, std::move(status));
   }
