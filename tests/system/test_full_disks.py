@@ -509,8 +509,8 @@ def test_push_leaves_the_decoding_space_of_an_admitted_pull(mount_disk, fleet, t
     put_compressible_shard(fleet, "shard", 60 * MEBIBYTE)
     pull = fleet.run_json("sat-01", "pull", "shard", "--stream", "s", "--deadline", "1h")
     wait_until(lambda: fleet.get_status(pull, "sat-01")["custody_bytes"])
-    # Its first fragments can overtake the reply that admits it.
-    wait_until(lambda: fleet.get_status(pull, "sat-01")["deadline_status"] == "on_track")
+    # Its first fragments can overtake the reply that admits it. The decoding starts only after that reply.
+    wait_until(lambda: "exists with other content" in fleet.get_status(pull, "sat-01")["reason"])
     fleet.kill_nodes("gs-01")
     push_path(fleet, write_random_file(tmp_path / "file", 90 * MEBIBYTE), expected_status=3)
     foreign_file.unlink()
