@@ -1,6 +1,7 @@
 """A cluster whose store and disks a test can back up, restore and damage, on both back ends."""
 
 import datetime
+import errno
 import json
 import re
 import shutil
@@ -12,10 +13,20 @@ from s3_support import BUCKET, format_archive_settings
 
 
 def remove_path(path):
-    if path.is_dir():
-        shutil.rmtree(path)
-    else:
+    if not path.is_dir():
         path.unlink(missing_ok=True)
+        return
+
+    # MinIO may still be completing a request of a killed node in this directory.
+    def remove_directory():
+        try:
+            shutil.rmtree(path)
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.ENOTEMPTY):
+                raise
+        return not path.exists()
+
+    wait_until(remove_directory)
 
 
 def copy_path(source, destination):
