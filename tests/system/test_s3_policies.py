@@ -12,7 +12,7 @@ from xml.etree import ElementTree
 import pytest
 from archive_cluster import ArchiveCluster
 from command_support import push_path, write_random_file
-from lab_support import wait_until
+from lab_support import run_obt, wait_until
 from s3_support import BUCKET, FaultyProxy, format_archive_settings
 from shard_support import put_shard, read_shards
 from test_s3_archive import read_startup_error
@@ -79,6 +79,25 @@ def test_credentials_are_refreshed_without_a_restart(minio, start_cluster, tmp_p
     write_credentials()  # First, because the lab itself reads the bucket and ends at a refusal.
     minio.start_process()
     push_path(cluster, write_random_file(tmp_path / "model"), "--timeout", 60)
+
+
+def test_credentials_that_are_rejected_just_after_their_first_load_are_refreshed(
+    minio, tmp_path, monkeypatch
+):
+    for name, secret in (("current", "a revoked secret"), ("next", os.environ["MINIO_ROOT_PASSWORD"])):
+        document = {"Version": 1, "AccessKeyId": "obt-test", "SecretAccessKey": secret}
+        (tmp_path / name).write_text(json.dumps(document))
+    (tmp_path / "rotate.sh").write_text(f"cd '{tmp_path}'\ncat current\ncp next current\n")
+    (tmp_path / "credentials").write_text(f"[fleet]\ncredential_process = sh '{tmp_path}/rotate.sh'")
+    use_shared_files(monkeypatch, tmp_path, "fleet")
+    node = 'name = "archive-1"\nid = 1\nrole = "archive"\nlisten = "127.0.0.1:1"\napi = "127.0.0.1:2"'
+    cluster_file = tmp_path / "cluster.toml"
+    cluster_file.write_text(
+        f'{format_archive_settings(minio.port)}\n[[nodes]]\n{node}\ndata_directory = "data"'
+    )
+    run_obt("keygen", "--cluster", cluster_file)
+    run_obt("archive", "format", "--cluster", cluster_file)
+    assert (tmp_path / "current").read_text() == (tmp_path / "next").read_text()
 
 
 def use_shared_files(monkeypatch, directory, profile):

@@ -20,8 +20,8 @@ CredentialProvider::CredentialProvider(std::string store_endpoint, std::string p
 
 CredentialProvider::State CredentialProvider::load_state() const {
   const IssuedCredentials issued = load_aws_credentials(store_endpoint_, profile_name_);
-  const MonotonicTime now = std::chrono::steady_clock::now();
-  return {issued.credentials, now + issued.refresh_delay, now + issued.minimum_refresh_delay};
+  return {issued.credentials, std::chrono::steady_clock::now() + issued.refresh_delay,
+          issued.minimum_refresh_delay};
 }
 
 CredentialProvider::State CredentialProvider::get_state() {
@@ -38,7 +38,7 @@ void CredentialProvider::refresh_state() {
       spdlog::warn("event=credential_refresh_failed error=\"{}\"", error.what());
     state.refresh_error = error.what();
     state.refresh_time = std::chrono::steady_clock::now() + kFailedRefreshDelay;
-    state.earliest_retry_time = std::chrono::steady_clock::now() + kMinimumFailedRefreshDelay;
+    state.minimum_refresh_delay = kMinimumFailedRefreshDelay;
   }
   const std::scoped_lock lock(state_mutex_);
   state_ = std::move(state);
@@ -53,9 +53,11 @@ Credentials CredentialProvider::get_credentials() {
 
 bool CredentialProvider::replace_rejected_credentials(const Credentials& rejected_credentials) {
   const std::scoped_lock lock(refresh_mutex_);
-  if (const State state = get_state(); state.credentials == rejected_credentials &&
-                                       std::chrono::steady_clock::now() >= state.earliest_retry_time)
+  if (get_state().credentials == rejected_credentials &&
+      std::chrono::steady_clock::now() >= earliest_retry_time_) {
     refresh_state();
+    earliest_retry_time_ = std::chrono::steady_clock::now() + get_state().minimum_refresh_delay;
+  }
   return get_state().credentials != rejected_credentials;
 }
 

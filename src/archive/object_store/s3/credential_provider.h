@@ -22,7 +22,7 @@ class CredentialProvider {
   struct State {
     Credentials credentials;
     MonotonicTime refresh_time;
-    MonotonicTime earliest_retry_time;  // Limits the refreshes that rejections cause.
+    Duration minimum_refresh_delay{};  // Between the refreshes that rejections cause.
     std::string refresh_error;
   };
 
@@ -32,7 +32,8 @@ class CredentialProvider {
 
   const std::string store_endpoint_;
   const std::string profile_name_;
-  std::mutex refresh_mutex_;  // Held during refresh_state().
+  std::mutex refresh_mutex_;  // Held during refresh_state(). Guards earliest_retry_time_.
+  MonotonicTime earliest_retry_time_;
   std::mutex state_mutex_;
   State state_;
 };
