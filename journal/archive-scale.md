@@ -87,3 +87,13 @@ With seed 8104 an `obt put` still waited five minutes after its gateway was dest
 Two more hung with seed 8106. No check reports that, because a shard is stored before its pull is submitted.
 TCP sends no keep-alive probe while data awaits acknowledgment. Commands now also set `TCP_USER_TIMEOUT` to 90 s. In a network namespace
 whose interface went down during the upload, the command then failed after 95 s.
+
+## 31 Gbit/s for ten minutes
+
+Questions for separate machines:
+
+1. Does one archive take 31 Gbit/s for ten minutes, with retention running and gateways killed, and at what share of linear scaling? One machine runs the senders, the gateways and the store on the same
+   32 cores, and its disk holds 15 s of that rate.
+2. Does a power loss, which drops unsynced writes, lose anything that a satellite, station or gateway has acknowledged? A killed process keeps its page cache, so one machine cannot show that.
+
+The second question and the rate of one gateway need only a small cluster, which then grows for the first.

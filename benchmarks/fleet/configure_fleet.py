@@ -18,6 +18,8 @@ UPLINK_MBPS = 20
 PASS_SECONDS = (6, 10)
 DRIFT_PROBABILITY = 0.3
 SLOT_GAP_SECONDS = 2
+BUSY_NODE_INTERVAL = 8
+BUSY_NODE_WEIGHT = 4
 
 
 class Contact(NamedTuple):
@@ -76,6 +78,8 @@ class FleetLayout:
                 "data_directory": f"{self.options.data_directory}/{name}",
                 "storage_bytes": settings[f"{role}_storage"],
             }
+            if role == "orbital" and self.options.traffic_weights and index % BUSY_NODE_INTERVAL == 0:
+                self.nodes[name]["traffic_weight"] = BUSY_NODE_WEIGHT
         return names
 
     def draw_contacts(self, node: str, stations: list[str], station: str) -> Iterator[Contact]:
@@ -164,6 +168,7 @@ def parse_options() -> argparse.Namespace:
         parser.add_argument(f"--{role}-storage", help="storage_bytes, such as 300MB")
     parser.add_argument("--emulator-host", help="default: the host of each link's orbital node")
     parser.add_argument("--no-emulator", action="store_true", help="connect pairs with contacts directly")
+    parser.add_argument("--traffic-weights", action="store_true", help="declare every eighth node as busy")
     parser.add_argument("--first-port", type=int, required=True, help="each host uses consecutive ports")
     parser.add_argument("--data-directory", default="data", help="the parent of the nodes' data directories")
     parser.add_argument("--store", default="archive", help="archive.store")

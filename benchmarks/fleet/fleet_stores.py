@@ -49,14 +49,14 @@ class DirectoryStore:
         return hash_path(self.root / key.removeprefix(self.key_prefix))
 
 
-def sign_request(host: str, path: str, query: str) -> dict[str, str]:
-    """Returns the headers of a GET request with AWS Signature Version 4."""
+def sign_request(method: str, host: str, path: str, query: str) -> dict[str, str]:
+    """Returns the headers of a request without a body, with AWS Signature Version 4."""
     timestamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
     scope = f"{timestamp[:8]}/us-east-1/s3/aws4_request"
     headers = {"host": host, "x-amz-content-sha256": "UNSIGNED-PAYLOAD", "x-amz-date": timestamp}
     header_names = ";".join(headers)
     header_lines = "".join(f"{name}:{value}\n" for name, value in headers.items())
-    request = f"GET\n{path}\n{query}\n{header_lines}\n{header_names}\nUNSIGNED-PAYLOAD"
+    request = f"{method}\n{path}\n{query}\n{header_lines}\n{header_names}\nUNSIGNED-PAYLOAD"
     text = f"AWS4-HMAC-SHA256\n{timestamp}\n{scope}\n{hashlib.sha256(request.encode()).hexdigest()}"
     signature = f"AWS4{os.environ['AWS_SECRET_ACCESS_KEY']}".encode()
     for message in (*scope.split("/"), text):
@@ -77,14 +77,18 @@ class S3Store:
         self.prefix = f"{urlsplit(store_url).path}/{directory_name}/".lstrip("/")
 
     @contextmanager
-    def open_resource(self, path: str, parameters: dict[str, str]) -> Iterator[http.client.HTTPResponse]:
+    def open_resource(
+        self, path: str, parameters: dict[str, str], method: str = "GET"
+    ) -> Iterator[http.client.HTTPResponse]:
         path = quote(f"/{self.bucket}{path}")
         query = urlencode(sorted(parameters.items()), quote_via=quote)
         with closing(http.client.HTTPConnection(self.host, timeout=60)) as connection:
-            connection.request("GET", f"{path}?{query}", headers=sign_request(self.host, path, query))
+            connection.request(
+                method, f"{path}?{query}", headers=sign_request(method, self.host, path, query)
+            )
             response = connection.getresponse()
             if response.status != 200:
-                raise OSError(f"GET {path} returned HTTP status {response.status}")
+                raise OSError(f"{method} {path} returned HTTP status {response.status}")
             yield response
             response.read()  # A tar reader leaves the archive's padding.
             if response.length:
@@ -105,3 +109,7 @@ class S3Store:
     def hash_object(self, key: str) -> str:
         with self.open_resource(f"/{self.prefix}{key}", {}) as response:
             return hash_tar(response) if key.endswith(DIRECTORY_SUFFIX) else hash_stream(response)
+
+    def read_headers(self, key: str) -> http.client.HTTPMessage:
+        with self.open_resource(f"/{self.prefix}{key}", {}, "HEAD") as response:
+            return response.headers

@@ -12,7 +12,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from configure_fleet import format_time
+from configure_fleet import BUSY_NODE_INTERVAL, BUSY_NODE_WEIGHT, format_time
 from fleet_api import Fleet, UnavailableError, create_parser, retry_request
 from fleet_checkpoints import CheckpointSeries
 from fleet_content import DIRECTORY_SUFFIX, draw_content, draw_size, hash_chunks, hash_path, write_tree
@@ -35,8 +35,6 @@ DIRECTORY_SERIES_STREAM = "sharded-weights"
 SERIES_STREAMS = {*PUSH_SERIES_SHARES, *PULL_SERIES_SHARES, *PRUNED_STREAMS}
 PRUNE_INTERVAL_SECONDS = 2
 PRUNE_AGE_SECONDS = 10  # The watcher must hash a file before it is deleted.
-BUSY_NODE_INTERVAL = 8
-BUSY_NODE_WEIGHT = 4
 DIRECTORY_PROBABILITY = 0.05
 DEADLINE_PROBABILITY = 0.15
 ABANDON_PROBABILITY = 0.05
