@@ -61,6 +61,7 @@ def main() -> None:
     parser = create_host_parser(__doc__)
     parser.add_argument("--disk", required=True, help="the block device of the data, such as nvme0n1")
     parser.add_argument("--interface", required=True, help="the network interface to the other hosts")
+    parser.add_argument("--no-progress", action="store_true", help="record only the nodes' problems")
     options = parser.parse_args()
     fleet = Fleet(options.cluster, options.obt)
     nodes = fleet.select_nodes(host=options.host)
@@ -86,6 +87,7 @@ def main() -> None:
                 changes = {"problems": ("problems", {"kinds": problem_kinds})} | {
                     transfer["id"]: ("progress", summarize_transfer(transfer))
                     for transfer in status["transfers"]
+                    if not options.no_progress
                 }
                 for key, (kind, fields) in changes.items():
                     if recorded.get((node, key)) != fields:
