@@ -1,6 +1,8 @@
 #include "archive/object_store/store_reserve.h"
 
-#include <random>
+#include <cstring>
+
+#include "base/core/split_mix.h"
 
 namespace obt {
 namespace {
@@ -14,7 +16,10 @@ std::string format_filler_key(std::size_t index) { return fmt::format("{}/{:02}"
 // The bytes are random and differ by `index`, because a store may compress or deduplicate them.
 Bytes generate_filler(std::size_t index) {
   Bytes bytes(kFillerBytes);
-  std::ranges::generate(bytes, std::mt19937(index));
+  for (std::size_t offset = 0; offset < bytes.size(); offset += sizeof(std::uint64_t)) {
+    const std::uint64_t word = compute_split_mix(index, offset);
+    std::memcpy(&bytes[offset], &word, sizeof word);
+  }
   return bytes;
 }
 

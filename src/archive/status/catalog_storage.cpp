@@ -304,7 +304,10 @@ std::vector<CatalogEvent> Catalog::wait_for_events(std::uint64_t after_cursor, s
   }
   for (CatalogEvent& event : *events) complete_status(event.status);
   auto lock = acquire_lock();
-  if (!events->empty() || !event_condition_.wait_for(lock, timeout, [&] { return durable_serial_ > serial; }))
+  const auto has_new_commit = [&] { return durable_serial_ > serial; };
+  // With timeout=0, wait_for() would still sleep for the kernel's timer slack.
+  if (!events->empty() ||
+      !(timeout > 0s ? event_condition_.wait_for(lock, timeout, has_new_commit) : has_new_commit()))
     return *std::move(events);
   lock.unlock();
   return wait_for_events(after_cursor, limit, 0s);

@@ -12,12 +12,16 @@ namespace obt {
 namespace {
 
 constexpr std::size_t kMaximumCachedPayloadPairKeys = 16384;  // Each orbital process needs one.
+constexpr std::size_t kMaximumCachedSeededKeys = 16384;
 
 KeyPair derive_seeded_key_pair(NodeId node, std::uint64_t seed) {
+  thread_local std::map<std::pair<NodeId, std::uint64_t>, KeyPair> key_pairs;
+  if (const auto entry = key_pairs.find({node, seed}); entry != key_pairs.end()) return entry->second;
+  if (key_pairs.size() >= kMaximumCachedSeededKeys) key_pairs.clear();
   KeySeed key_seed{};
   boost::endian::store_big_u64(key_seed.data(), seed);
   boost::endian::store_big_u32(key_seed.data() + sizeof seed, node);
-  return KeyPair(key_seed);
+  return key_pairs.try_emplace({node, seed}, key_seed).first->second;
 }
 
 }  // namespace

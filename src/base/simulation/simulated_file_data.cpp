@@ -27,10 +27,13 @@ void split_range(Range range, std::uint64_t block_bytes, const Visitor& visitor)
 std::size_t SparseBytes::read_at(std::uint64_t offset, MutableByteView bytes) const {
   if (offset >= size_bytes_) return 0;
   const Range range{offset, std::min(size_bytes_, offset + bytes.size())};
+  const PageMap& pages = get_pages();
+  auto page = pages.lower_bound(offset / kPageBytes);
   split_range(range, kPageBytes, [&](Range part) {
     std::uint8_t* output = bytes.data() + (part.begin - offset);
-    if (const auto page = pages_.find(part.begin / kPageBytes); page != pages_.end()) {
+    if (page != pages.end() && page->first == part.begin / kPageBytes) {
       std::copy_n(page->second->data() + part.begin % kPageBytes, part.size(), output);
+      ++page;
     } else {
       std::memset(output, 0, part.size());
     }
@@ -50,16 +53,17 @@ void SparseBytes::copy_range(const SparseBytes& source, Range range) {
   const std::uint64_t first_index = divide_rounding_up(range.begin, kPageBytes);
   const std::uint64_t end_index = std::max(first_index, range.end / kPageBytes);
   copy_partial_page(source, {range.begin, std::min(range.end, first_index * kPageBytes)});
-  pages_.erase(pages_.lower_bound(first_index), pages_.lower_bound(end_index));
-  pages_.insert(source.pages_.lower_bound(first_index), source.pages_.lower_bound(end_index));
+  PageMap& pages = get_mutable_pages();
+  pages.erase(pages.lower_bound(first_index), pages.lower_bound(end_index));
+  pages.insert(source.get_pages().lower_bound(first_index), source.get_pages().lower_bound(end_index));
   copy_partial_page(source, {end_index * kPageBytes, range.end});
 }
 
 SparseBytes SparseBytes::select_pages(Range range) const {
   SparseBytes selection;
   selection.size_bytes_ = size_bytes_;
-  selection.pages_.insert(pages_.lower_bound(range.begin / kPageBytes),
-                          pages_.lower_bound(divide_rounding_up(range.end, kPageBytes)));
+  selection.get_mutable_pages().insert(get_pages().lower_bound(range.begin / kPageBytes),
+                                       get_pages().lower_bound(divide_rounding_up(range.end, kPageBytes)));
   return selection;
 }
 
@@ -71,18 +75,28 @@ void SparseBytes::set_size(std::uint64_t size_bytes) {
 
 void SparseBytes::flip_bit(std::uint64_t offset) {
   std::uint8_t byte = 0;
-  if (!pages_.contains(offset / kPageBytes) || read_at(offset, {&byte, 1}) == 0) return;
+  if (!get_pages().contains(offset / kPageBytes) || read_at(offset, {&byte, 1}) == 0) return;
   byte ^= 1;
   patch_page(offset, {&byte, 1});
 }
 
 void SparseBytes::overwrite_page(std::uint64_t offset, ByteView page) {
-  if (offset >= size_bytes_ || !pages_.contains(offset / kPageBytes)) return;
+  if (offset >= size_bytes_ || !get_pages().contains(offset / kPageBytes)) return;
   patch_page(offset, page.first(std::min(kPageBytes, size_bytes_ - offset)));
 }
 
+const SparseBytes::PageMap& SparseBytes::get_pages() const {
+  static const PageMap kNoPages;
+  return pages_ ? *pages_ : kNoPages;
+}
+
+SparseBytes::PageMap& SparseBytes::get_mutable_pages() {
+  if (pages_.use_count() != 1) pages_ = std::make_shared<PageMap>(get_pages());
+  return *pages_;
+}
+
 void SparseBytes::patch_page(std::uint64_t offset, ByteView bytes) {
-  std::shared_ptr<const Page>& page = pages_[offset / kPageBytes];
+  std::shared_ptr<const Page>& page = get_mutable_pages()[offset / kPageBytes];
   std::shared_ptr<Page> new_page = std::make_shared_for_overwrite<Page>();
   if (bytes.size() < kPageBytes) *new_page = page ? *page : Page{};
   std::copy_n(bytes.data(), bytes.size(), new_page->begin() + offset % kPageBytes);
@@ -95,7 +109,7 @@ void SparseBytes::patch_page(std::uint64_t offset, ByteView bytes) {
 
 void SparseBytes::copy_partial_page(const SparseBytes& source, Range range) {
   const std::uint64_t index = range.begin / kPageBytes;
-  if (range.empty() || (!pages_.contains(index) && !source.pages_.contains(index))) return;
+  if (range.empty() || (!get_pages().contains(index) && !source.get_pages().contains(index))) return;
   Bytes bytes(range.size());
   source.read_at(range.begin, bytes);
   patch_page(range.begin, bytes);

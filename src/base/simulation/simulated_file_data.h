@@ -8,7 +8,7 @@
 
 namespace obt {
 
-// A sparse byte array. Pages are immutable, so copies share them.
+// A sparse byte array. Copies share the immutable pages, and the page map until one of them changes.
 class SparseBytes {
  public:
   static constexpr std::uint64_t kPageBytes = 4096;
@@ -19,18 +19,21 @@ class SparseBytes {
   SparseBytes select_pages(Range range) const;              // A copy that is valid within `range`.
   void set_size(std::uint64_t size_bytes);
   std::uint64_t get_size() const { return size_bytes_; }
-  std::uint64_t get_allocated_bytes() const { return pages_.size() * kPageBytes; }
+  std::uint64_t get_allocated_bytes() const { return get_pages().size() * kPageBytes; }
   std::uint64_t get_modification_count() const { return modification_count_; }
   void flip_bit(std::uint64_t offset);                       // No effect in a hole.
   void overwrite_page(std::uint64_t offset, ByteView page);  // No effect in a hole, or beyond the size.
 
  private:
   using Page = std::array<std::uint8_t, kPageBytes>;
+  using PageMap = std::map<std::uint64_t, std::shared_ptr<const Page>>;  // By offset / kPageBytes.
 
+  const PageMap& get_pages() const;
+  PageMap& get_mutable_pages();
   void patch_page(std::uint64_t offset, ByteView bytes);
   void copy_partial_page(const SparseBytes& source, Range range);
 
-  std::map<std::uint64_t, std::shared_ptr<const Page>> pages_;  // By offset / kPageBytes.
+  std::shared_ptr<PageMap> pages_;  // Null until the first write.
   std::uint64_t size_bytes_ = 0;
   std::uint64_t modification_count_ = 0;
 };

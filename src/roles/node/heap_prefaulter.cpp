@@ -14,6 +14,7 @@ constexpr std::uint64_t kMinimumStationBytes =
     20 * kMebibyte;  // Below it, the socket buffer covers the stalls.
 constexpr std::uint64_t kMaximumStationBytes = 84 * kMebibyte;
 constexpr std::size_t kSearchedPassCount = 64;
+constexpr std::size_t kMinimumPageBytes = 4096;
 
 std::uint64_t compute_buffered_bytes(const Pass& pass) {
   return compute_capacity_bytes(std::ranges::max(pass.rows, {}, &Contact::downlink).downlink,
@@ -76,7 +77,8 @@ void HeapPrefaulter::prefault_memory(std::uint64_t size_bytes) {
         WorkLane::kWrite,
         [&buffer] {
           buffer = Buffer::allocate_aligned(kMebibyte);
-          std::ranges::fill(buffer.get_view(), 0);
+          for (std::size_t offset = 0; offset < buffer.size(); offset += kMinimumPageBytes)
+            buffer.get_view()[offset] = 0;
         },
         [buffers](const std::optional<Error>&) {});
   }

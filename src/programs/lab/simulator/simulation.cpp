@@ -90,8 +90,12 @@ class Simulation final : private NodeObserver {
       return context_.get_time() - std::max(first_pass_time, context_.progress_time);
     };
     while (context_.violations.empty()) {
-      const std::optional<std::string> work = find_remaining_work();
-      if (!work && !statuses_.has_unsettled_problem()) return restores_.check_outcomes();
+      const bool has_unsettled_problem = statuses_.has_unsettled_problem();
+      // find_remaining_work() replays every journal, so it is called only if its result decides something.
+      const bool needs_work =
+          !has_unsettled_problem || context_.get_time() >= end_time || get_stall_time() > kCleanupDelay;
+      const std::optional<std::string> work = needs_work ? find_remaining_work() : std::nullopt;
+      if (!work && !has_unsettled_problem) return restores_.check_outcomes();
       if (context_.get_time() >= end_time || get_stall_time() > kMaximumStallTime) {
         if (work && settings.must_drain) context_.add_violation(Promise::kLiveness, std::nullopt, *work);
         return;
