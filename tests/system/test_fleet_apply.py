@@ -66,6 +66,10 @@ def apply_fleet(cluster, *options):
     return cluster.run_json("archive-1", "fleet", "apply", *options)
 
 
+def read_refusal(cluster, *options):
+    return cluster.run_command("archive-1", "fleet", "apply", *options, expected_status=1).stderr
+
+
 def list_nodes(cluster):
     return {node["name"]: node for node in cluster.run_json("archive-1", "status")["nodes"]}
 
@@ -110,7 +114,8 @@ def test_removed_station_stays_out_after_restarts_and_disk_losses(cluster):
     wait_until(lambda: not list_outdated_nodes(cluster))
     old_cluster_text = cluster.cluster_file.read_text()
     remove_node(cluster, "gs-01")
-    assert apply_fleet(cluster)["removed"] == ["gs-01"]
+    assert apply_fleet(cluster, "--remove", "gs-01")["removed"] == ["gs-01"]
+    assert apply_fleet(cluster, "--remove", "gs-01")["removed"] == []
     wait_until(lambda: list(list_nodes(cluster)) == ["sat-01", "gs-02", "archive-1"])
     wait_until(lambda: not list_outdated_nodes(cluster))
     cluster.publish_file("a")
@@ -126,7 +131,7 @@ def test_removed_station_stays_out_after_restarts_and_disk_losses(cluster):
     cluster.start_nodes("gs-02")
     apply_fleet(cluster)
     cluster.cluster_file.write_text(old_cluster_text)
-    assert "was removed" in cluster.run_command("archive-1", "fleet", "apply", expected_status=1).stderr
+    assert "was removed" in read_refusal(cluster)
 
 
 def test_gateway_is_added_and_the_first_one_removed(cluster):
@@ -137,14 +142,17 @@ def test_gateway_is_added_and_the_first_one_removed(cluster):
     cluster.start_nodes("archive-2")
     wait_until(lambda: not list_outdated_nodes(cluster))
     remove_node(cluster, "archive-1")
-    assert cluster.run_json("archive-2", "fleet", "apply")["removed"] == ["archive-1"]
+    assert cluster.run_json("archive-2", "fleet", "apply", "--remove", "archive-1")["removed"] == [
+        "archive-1"
+    ]
     assert cluster.publish_file("b")["sequence"] == 2
     wait_until(lambda: cluster.list_files(node="archive-2") == {1: "a", 2: "b"})
 
 
 def test_first_document_can_remove_a_satellite(cluster):
     remove_node(cluster, "sat-01")
-    assert apply_fleet(cluster)["removed"] == ["sat-01"]
+    assert "--remove sat-01" in read_refusal(cluster)
+    assert apply_fleet(cluster, "--remove", "sat-01")["removed"] == ["sat-01"]
     wait_until(lambda: not list_outdated_nodes(cluster))
     assert list(list_nodes(cluster)) == ["gs-01", "archive-1"]
 
@@ -240,20 +248,26 @@ def test_satellite_is_replaced_under_its_name_with_its_key_directory(cluster):
     remove_path(cluster.get_machine_directory("sat-01"))
     cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace("id = 1\n", "id = 2\n"))
     cluster.run_tool("keygen")
-    apply_fleet(cluster)
+    assert "sat-01 with id=1" in read_refusal(cluster)
+    apply_fleet(cluster, "--remove", "sat-01")
     cluster.kill_nodes("archive-1")
     cluster.start_nodes("archive-1", "sat-01")
     load_plan(cluster, ("sat-01", "gs-01"))
     assert cluster.publish_file("b")["sequence"] == 2
 
 
-@pytest.mark.xfail(strict=True, reason="an absence from the cluster file is a removal")
 def test_outdated_cluster_file_removes_no_node(cluster):
     outdated_text = cluster.cluster_file.read_text()
     add_node(cluster, "sat-02", 2, "orbital")
-    apply_fleet(cluster)
+    version = apply_fleet(cluster)["version"]
+    current_text = cluster.cluster_file.read_text()
     cluster.cluster_file.write_text(outdated_text)
-    cluster.run_command("archive-1", "fleet", "apply", expected_status=1)
+    for options in ((), ("--force",), ("--remove", "gs-01")):
+        assert "--remove sat-02" in read_refusal(cluster, *options)
+    cluster.cluster_file.write_text(current_text)
+    for name in ("sat-02", "sat-03"):
+        assert f"--remove {name}: that is no member" in read_refusal(cluster, "--remove", name)
+    assert apply_fleet(cluster)["version"] == version
 
 
 def test_satellite_with_a_pending_transfer_is_removed_only_by_force(cluster, tmp_path):
@@ -264,14 +278,14 @@ def test_satellite_with_a_pending_transfer_is_removed_only_by_force(cluster, tmp
     add_node(cluster, "sat-02", 2, "orbital")
     remove_node(cluster, "sat-01")
     (cluster.directory / "plan.csv").write_text(PLAN_HEADER + "\n")
-    assert pull["id"] in cluster.run_command("archive-1", "fleet", "apply", expected_status=1).stderr
+    assert pull["id"] in read_refusal(cluster, "--remove", "sat-01")
     assert "sat-01" in list_nodes(cluster)
-    assert apply_fleet(cluster, "--force")["removed"] == ["sat-01"]
+    assert apply_fleet(cluster, "--remove", "sat-01", "--force")["removed"] == ["sat-01"]
 
 
 def test_document_of_another_fleet_key_is_refused(cluster):
     remove_path(cluster.directory / "keys/fleet_secret_key")
-    assert "this node trusts" in cluster.run_command("archive-1", "fleet", "apply", expected_status=1).stderr
+    assert "this node trusts" in read_refusal(cluster)
     assert cluster.run_json("archive-1", "status")["fleet_version"] == 0
 
 

@@ -42,7 +42,7 @@ void ReachabilityMonitor::check_peer(NodeId peer) {
       {name, peer, fmt::format("{} has had no contact with {} for {} s", self_name, name, silence / 1s),
        fmt::format("Start {}, or repair the network between them. If it is lost permanently, {}", name,
                    is_gateway ? fmt::format("run: obt decommission {} --node {}", name, self_name)
-                              : "remove it from cluster.toml and run `obt fleet apply`.")});
+                              : "delete it from cluster.toml, and run: obt fleet apply --remove " + name)});
 }
 
 }  // namespace obt

@@ -14,6 +14,7 @@ struct FleetApplyOptions {
   bool should_rotate = false;
   bool is_forced = false;
   std::vector<std::string> restored_names;
+  std::vector<std::string> removed_names;
 };
 
 template <typename Array>
@@ -116,7 +117,32 @@ void print_revision(const ClientSession& session, const FleetRevision& revision,
                        text);
 }
 
-// A removal ends the node's transfers for good, and an outdated cluster file looks like one.
+// An outdated cluster file or a mistyped id also lacks a member, so the operator names each removal. The name
+// of an earlier removal is accepted, so that a failed command can be repeated.
+void check_removals_are_named(const FleetRevision& revision, const std::vector<std::string>& names) {
+  std::set<std::string> removed_names;
+  for (const auto& [id, member] : revision.document.members) {
+    const MemberIdentity& identity = member->identity;
+    if (!identity.is_removed) continue;
+    removed_names.insert(identity.name);
+    if (identity.version == revision.document.header.version &&
+        std::ranges::count(revision.removed_names, identity.name) > 0 &&
+        std::ranges::count(names, identity.name) == 0) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  "the cluster file lacks the member {0} with id={1}, so nothing was applied. Correct the "
+                  "file; or to remove that node, add --remove {0}",
+                  identity.name, id);
+    }
+  }
+  for (const std::string& name : names) {
+    if (!removed_names.contains(name)) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  "--remove {}: that is no member, or the cluster file still has its id", name);
+    }
+  }
+}
+
+// A removal ends the node's transfers permanently.
 void check_removed_nodes_are_idle(ClientSession& session, const FleetRevision& revision, const Json& nodes) {
   for (const Json& node : nodes) {
     const std::string name = node["name"];
@@ -124,10 +150,9 @@ void check_removed_nodes_are_idle(ClientSession& session, const FleetRevision& r
     const Json page =
         session.client.get_json("/v1/status", {{"node", name}, {"state", "queued,active"}, {"limit", "1"}});
     if (page["transfers"].empty()) continue;
-    throw Error(
-        ErrorCode::kInvalidArgument,
-        "the cluster file lacks {}, whose transfer {} is pending; to remove that node anyway, add --force",
-        name, page["transfers"][0]["id"].get<std::string>());
+    throw Error(ErrorCode::kInvalidArgument,
+                "{} has the pending transfer {}; to remove that node anyway, add --force", name,
+                page["transfers"][0]["id"].get<std::string>());
   }
 }
 
@@ -151,6 +176,7 @@ ExitStatus run_fleet_apply(ClientSession& session, const FleetApplyOptions& opti
   for (const std::string& name : options.restored_names)
     edit.restored_nodes.insert(cluster.get_node(name).id);
   const FleetRevision revision = revise_fleet_document(previous, edit, fleet_key);
+  check_removals_are_named(revision, options.removed_names);
   if (!options.is_forced) check_removed_nodes_are_idle(session, revision, nodes);
   // After a failed load, the next run sends this version again instead of signing another with its number.
   write_fleet_document(cluster, revision.document);
@@ -171,6 +197,10 @@ void register_fleet_commands(Command root) {
   apply.add_flag(
       "--force", &options.is_forced,
       "Remove a node with pending transfers, or take a step of a rotation that may lock some nodes out");
+  apply
+      .add_option("--remove", &options.removed_names,
+                  "Remove a node that you have deleted from the cluster file")
+      .set_value_name("NAME");
   apply
       .add_option("--restore-key", &options.restored_names,
                   "Return a node to the key that `obt keygen` issued, also after its removal")
