@@ -67,8 +67,26 @@ A wiped node would fall back to `public_keys`, which still has removed peers. It
 - Removing a gateway stalled pushes. Stations stopped watching it, so it never became silent, and its claims counted for ever. Removed nodes now keep an entry everywhere.
 - Gateways that were wiped, with an old cluster file, dropped the only surviving station as unknown, and it saw no wrong key to answer. A ground node now also introduces itself to the peers that it should hear and does not. Limiting that to members that had changed since the first document failed when the first document added one.
 
+- A satellite never met the station that replaced its only one (seed 99001133). I suspected the missing first document, but the cause was the new station's clock, which
+  was 245 s ahead: it introduced itself only within its planned passes. It now also takes turns through all satellites, 16 a second, so the plan only accelerates the search.
+
+## Catching up over crosslinks
+
+| Option | Outcome |
+|---|---|
+| The station's introduction travels down the circuit | Not built. The satellite requests no circuit to a station that it has never heard of. |
+| Neighbors serve the document, in their messages | Not built. Those need the pair key, so introductions would still be necessary, and it is a second download path. |
+| Neighbors introduce themselves and the changed stations | Chosen. Each member has its own certificate, so anyone can pass it on. The satellite then gets the document in an ordinary relayed contact. |
+
+A chain catches up one hop after the other. The stations go out at the next search, not as an answer, so a forged introduction cannot multiply the traffic.
+
+## Removals
+
+The absence of a node from the cluster file was its removal. An outdated file and a deliberate deletion have the same bytes, so no check of the file can tell them apart, and a check
+for pending transfers misses an idle node. Each removal now needs `--remove NAME`, which `--force` does not imply.
+
 ## What remains
 
-- Introductions are not relayed, so a satellite that has only crosslinks cannot catch up. With crosslinks a rotation therefore waits for every satellite.
+- With crosslinks, a rotation still waits for every satellite, because a satellite that catches up relays nothing meanwhile.
 - A gateway opens a satellite's logs by name, so a rename or a replacement under one name needs its restart. The link threads likewise choose each peer's transport once.
 - The payload key's secret must reach the gateways by file, and the fleet key cannot be rotated over the links.

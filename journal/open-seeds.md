@@ -63,7 +63,6 @@ These are **open**, and have no test.
 |---|---|---|---|
 | 103000099 | 1 of 6,600 | A restore never appears | The promoted mirror lacked its push, and the gateway's disk was rolled back. The gateway refuses the restore as "names no push", a second before it publishes that push again. It should wait while that node's log is closed. |
 | 99000068 | 1 of 6,600 | A false `newest_file_vanished` | Not traced. It needs an early promotion. 67defd8a fails it too. |
-| 99001133 | 1 of 6,600 | A push waits for a contact forever | The satellite's only station is destroyed, and `fleet apply` then adds another. The satellite never adopts that document, and opens no pass with the new station. 67defd8a fails it too. |
 | 98000103, with `--faults store_restore,orbital_disk_loss,archive_outage,kill,damaged_record,expired_records` | 1 of 1,400 such seeds | A push stays "in custody on the ground" | A station released it and was killed. The store and the gateway were then rolled back together, and no node noticed. The satellite keeps its copy, and never sends it again. ec250933 fails 3 of 150 timings of the minimized history. |
 | 93000753, with `gateway_disk_loss` in place of `expired_records` | 1 of 1,400 such seeds | A pull is `failed` with `data_lost` | The base of its delta was [collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md). The next contact replaces the payload. ec250933 fails it too. |
 

@@ -91,7 +91,7 @@ void run_fuzz_input(ByteView input) {
     const NodeKeyRing keys(membership.resolve_keys(cluster));
     for (const NodeConfig& node : cluster.nodes) {
       keys.get_pair_keys(node.id);
-      membership.list_introductions(node.id);
+      membership.list_introductions({node.id});
     }
   }
 }

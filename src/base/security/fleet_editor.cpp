@@ -64,7 +64,7 @@ class FleetEditor {
   }
 
   // A node that has missed a key catches up from its peer's introduction. That fails for a node that has
-  // never taken a document, which may run 0.4.0, and introductions are not relayed over crosslinks.
+  // never taken a document, which may run 0.4.0, and it interrupts the routes through that node.
   void find_dependent_nodes() {
     for (const NodeConfig& node : edit_.cluster.nodes) {
       const KeyReport report = get_report(node.id);

@@ -168,6 +168,33 @@ TEST_P(SimulatedMembershipTest, SatelliteMeetsOnlyAStationThatItHasNeverHeardOf)
   scenario.replacement_plans["new.csv"] = scenario.plan;
   scenario.events = {{.time = 10s, .action = kLoadPlan, .target = kArchive, .plan_file = "new.csv"}};
   EXPECT_LE(run_until_current(kSatellite, 2).value_or(1h), 24s);
+
+  // By the station's clock, the pass has ended before it begins.
+  scenario.events.push_back(
+      {.time = 15s, .action = kClockSkew, .target = kOtherStation, .clock_offset = 245s});
+  EXPECT_LE(run_until_current(kSatellite, 2).value_or(1h), 24s);
+}
+
+// The crosslinks begin after two forced rotations. With seed 1 the satellites have the key directories of an
+// earlier release or the fleet key, and with seed 4 the other.
+TEST_P(SimulatedMembershipTest, SatellitesWithOnlyCrosslinksCatchUpAfterForcedRotations) {
+  NodeId last_node = kSatellite;
+  for (const char* name : {"sat-2", "sat-3"}) {
+    scenario.nodes.push_back({name, Role::kOrbital});
+    const auto node = static_cast<NodeId>(scenario.nodes.size());
+    ScenarioCrosslink crosslink{std::exchange(last_node, node), node, 60s, 1h, BitRate::from_mbps(16)};
+    scenario.crosslink_plan.push_back(crosslink);
+    crosslink.delay = 12ms;
+    scenario.crosslinks.push_back(crosslink);
+  }
+  simulation_case.fleet_changes = {{FleetChangeType::kRotation, 2s}, {FleetChangeType::kRotation, 30s}};
+  add_pass(kStation, 1s, 100s);
+  add_push(100'000, 10s);
+  scenario.transfers.back().node = last_node;
+  for (const std::uint64_t seed : {1, 4}) {
+    scenario.seed = seed;
+    EXPECT_LE(run_until_current(last_node, 8).value_or(1h), 75s);
+  }
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ class MembershipTest : public testing::Test {
   Introduction introduce_node(NodeId node, const SharedFleetDocument& known_document) {
     Membership membership = open_membership(node);
     membership.set_document(known_document, random);
-    return membership.list_introductions(kSatellite).front();
+    return membership.list_introductions({node}).front();
   }
 
   std::vector<PublicKey> list_keys(const Membership& membership, NodeId self, NodeId peer) const {
@@ -103,7 +103,7 @@ TEST_F(MembershipTest, IntroductionAddsAStationAndCannotUndoItsRemoval) {
   cluster.nodes.push_back({"gs-3", 5, Role::kStation, "e:1", "e:2"});
   Membership station = open_membership(5);
   station.set_document(apply_cluster(), random);
-  const Introduction introduction = station.list_introductions(kSatellite).front();
+  const Introduction introduction = station.list_introductions({5}).front();
   EXPECT_LT(encode_tagged(introduction).size(), 500);
   EXPECT_TRUE(membership.add_introduction(introduction));
   EXPECT_THAT(list_keys(membership, kSatellite, 5), SizeIs(1));

@@ -17,6 +17,13 @@ constexpr Duration kPeerSearchInterval = 1s;
 constexpr std::size_t kSearchedPeerCount = 16;
 constexpr std::size_t kMaximumSimultaneousContacts = 1024;
 
+// Takes turns through `nodes`, and advances next_index.
+std::vector<NodeId> select_next_nodes(const std::vector<NodeId>& nodes, std::size_t& next_index) {
+  std::vector<NodeId> selected(std::min(kSearchedPeerCount, nodes.size()));
+  for (NodeId& node : selected) node = nodes[next_index++ % nodes.size()];
+  return selected;
+}
+
 }  // namespace
 
 FleetDistributor::FleetDistributor(CustodyAgent& agent, Membership& membership,
@@ -225,31 +232,53 @@ void FleetDistributor::handle_introduction(ByteView bytes) {
   try {
     const auto introduction = decode_tagged<Introduction>(bytes);
     if (membership_.add_introduction(introduction)) apply_changes();
-    if (introduction.sender_version < membership_.get_version()) send_introductions(introduction.sender);
+    const bool is_neighbor = has_crosslinks() && context_.is_orbital(introduction.sender);
+    const bool is_sender_outdated = introduction.sender_version < membership_.get_version();
+    if (is_neighbor && is_sender_outdated && outdated_neighbors_.size() < kSearchedPeerCount)
+      outdated_neighbors_[introduction.sender] = introduction.sender_version;
+    if (is_sender_outdated || (is_neighbor && introduction.sender_version > membership_.get_version()))
+      send_introductions(introduction.sender);
   } catch (const Error&) {
     ++context_.counters.invalid_messages;
   }
 }
 
-void FleetDistributor::send_introductions(NodeId peer) {
+bool FleetDistributor::has_crosslinks() const {
+  return context_.is_orbital(context_.self) && context_.cluster.has_crosslinks();
+}
+
+bool FleetDistributor::can_introduce(NodeId peer) const {
   const NodeConfig* node = context_.cluster.find_node(peer);
-  if (node == nullptr || node->is_removed || peer == context_.self ||
-      context_.cluster.get_link_protocol(context_.self, peer) == LinkProtocol::kPlainLtp)
-    return;
+  return node != nullptr && !node->is_removed && peer != context_.self &&
+         context_.cluster.get_link_protocol(context_.self, peer) != LinkProtocol::kPlainLtp;
+}
+
+// The peer may also lack the last change of its own keys.
+void FleetDistributor::send_introductions(NodeId peer) {
+  if (!can_introduce(peer)) return;
   const auto [time, is_first] = introduction_times_.try_emplace(peer, context_.get_time());
   if (!is_first && context_.get_time() < time->second + kMinimumIntroductionInterval) return;
   time->second = context_.get_time();
-  for (const Introduction& introduction : membership_.list_introductions(peer))
+  for (const Introduction& introduction : membership_.list_introductions({context_.self, peer}))
     agent_.link->send_introduction(peer, encode_tagged(introduction));
 }
 
 // A peer answers a beacon whose key it lacks, but only if it knows the sender and its address. And a node
 // that has lost its document may have no key to send a beacon with.
 void FleetDistributor::search_peers() {
-  const bool may_be_unknown = !context_.is_orbital(context_.self) && membership_.get_version() > 0;
+  const bool has_document = membership_.get_version() > 0;
+  const bool searches_ground =
+      membership_.has_lost_document() || (has_document && !context_.is_orbital(context_.self));
+  const bool searches_orbit = has_document && (context_.is_station(context_.self) || has_crosslinks());
+  if (searches_ground || searches_orbit) search_timer_.arm_after(kPeerSearchInterval);
+  if (searches_ground) search_ground_peers();
+  if (searches_orbit) search_orbital_peers();
+  for (const auto& [neighbor, version] : std::exchange(outdated_neighbors_, {}))
+    introduce_stations(neighbor, version);
+}
+
+void FleetDistributor::search_ground_peers() {
   const bool has_lost_document = membership_.has_lost_document();
-  if (!may_be_unknown && !has_lost_document) return;
-  search_timer_.arm_after(kPeerSearchInterval);
   std::vector<NodeId> peers = agent_.peers.list_other_ground_nodes();
   std::erase_if(peers, [&](NodeId peer) {
     const bool has_contacts =
@@ -258,14 +287,35 @@ void FleetDistributor::search_peers() {
             : has_lost_document || context_.is_gateway(context_.self) || context_.is_gateway(peer);
     return !has_contacts || agent_.peers.is_open(peer);
   });
-  for (std::size_t count = 0; count < std::min(kSearchedPeerCount, peers.size()); ++count)
-    send_introductions(peers[search_count_++ % peers.size()]);
+  for (const NodeId peer : select_next_nodes(peers, ground_search_count_)) send_introductions(peer);
+}
+
+// The plan only accelerates the search: a clock may be wrong, and a pass or a crosslink may be unplanned.
+void FleetDistributor::search_orbital_peers() {
+  std::vector<NodeId> peers = context_.cluster.list_nodes(Role::kOrbital);
+  std::erase_if(peers, [this](NodeId peer) { return peer == context_.self || agent_.peers.is_open(peer); });
+  for (const NodeId peer : select_next_nodes(peers, orbital_search_count_)) send_introductions(peer);
   if (!context_.is_station(context_.self)) return;
   const WallTime now = context_.get_wall_time();
   for (const Contact& contact : context_.plan->list_upcoming_contacts(
            context_.self, now, kMaximumSimultaneousContacts, /*end_time=*/now - kPeerSearchInterval)) {
     if (contact.uplink > BitRate{} && !agent_.peers.is_open(contact.node)) send_introductions(contact.node);
   }
+}
+
+// A neighbor without passes gets the document in a relayed contact, for which it needs the station's key.
+void FleetDistributor::introduce_stations(NodeId neighbor, std::uint64_t neighbor_version) {
+  if (!can_introduce(neighbor)) return;
+  std::vector<NodeId> stations = context_.cluster.list_nodes(Role::kStation);
+  std::erase_if(stations, [&](NodeId station) {
+    const FleetMember* member = membership_.get_document()->find_member(station);
+    return member == nullptr || member->identity.version <= neighbor_version;
+  });
+  // A shared counter could give each of several neighbors the same subset in every round.
+  std::size_t first_index = context_.random.draw_value<std::uint32_t>();
+  for (const Introduction& introduction :
+       membership_.list_introductions(select_next_nodes(stations, first_index)))
+    agent_.link->send_introduction(neighbor, encode_tagged(introduction));
 }
 
 }  // namespace obt

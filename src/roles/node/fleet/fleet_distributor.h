@@ -55,8 +55,13 @@ class FleetDistributor final : private IntroductionHandler {
   void finish_storing(const std::optional<Error>& document_error, const std::optional<Error>& state_error);
   void handle_unknown_key(NodeId peer) override { send_introductions(peer); }
   void handle_introduction(ByteView bytes) override;
+  bool has_crosslinks() const;
+  bool can_introduce(NodeId peer) const;
   void send_introductions(NodeId peer);
   void search_peers();
+  void search_ground_peers();
+  void search_orbital_peers();
+  void introduce_stations(NodeId neighbor, std::uint64_t neighbor_version);
 
   CustodyAgent& agent_;
   NodeContext& context_ = agent_.context;
@@ -71,7 +76,9 @@ class FleetDistributor final : private IntroductionHandler {
   std::uint64_t stored_version_ = membership_.get_version();
   std::vector<EventLoop::Completion> load_completions_;
   std::map<NodeId, MonotonicTime> introduction_times_;
-  std::size_t search_count_ = 0;
+  std::map<NodeId, std::uint64_t> outdated_neighbors_;  // Their versions, until the next search.
+  std::size_t ground_search_count_ = 0;
+  std::size_t orbital_search_count_ = 0;
   Timer request_timer_{context_.loop, [this] { send_request(); }};
   Timer store_timer_{context_.loop, [this] { store_files(); }};
   Timer search_timer_{context_.loop, [this] { search_peers(); }};

@@ -143,8 +143,7 @@ bool Membership::add_introduction(const Introduction& introduction) {
   return true;
 }
 
-// The peer may also lack the last change of its own keys.
-std::vector<Introduction> Membership::list_introductions(NodeId peer) {
+std::vector<Introduction> Membership::list_introductions(const std::vector<NodeId>& members) {
   Introduction introduction{self_, get_version(), document_->header.fleet_key};
   std::vector<std::pair<NodeId, Signature>> endorsements;
   for (const auto& [id, member] : document_->members) {
@@ -155,7 +154,7 @@ std::vector<Introduction> Membership::list_introductions(NodeId peer) {
     std::tie(introduction.endorser, introduction.endorsement) =
         endorsements[introduction_count_++ % endorsements.size()];
   std::vector<Introduction> introductions;
-  for (const NodeId id : {self_, peer}) {
+  for (const NodeId id : members) {
     const FleetMember* member = document_->find_member(id);
     if (member == nullptr) continue;
     introduction.member = {.identity = member->encoded.identity, .certificate = member->encoded.certificate};

@@ -46,7 +46,7 @@ class Membership {
   // Takes a verified document. Throws unless the node trusts its fleet key, and has no later version.
   void set_document(SharedFleetDocument document, RandomSource& random);
   bool add_introduction(const Introduction& introduction);  // Returns whether it was valid and new.
-  std::vector<Introduction> list_introductions(NodeId peer);
+  std::vector<Introduction> list_introductions(const std::vector<NodeId>& members);  // At least one.
 
   // Each returns a blocking job. The second is empty if the key directory is current.
   std::function<void()> prepare_document_write() const;
