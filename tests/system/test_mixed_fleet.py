@@ -222,3 +222,27 @@ def test_priority_applies_after_an_unnoticed_loss_of_the_command_log(cluster):
 def test_prefetch_is_refused_for_a_satellite_that_would_ignore_it(cluster):
     arguments = ("pull", "shard", "--stream", "s", "--to", "sat-01", "--prefetch", "1GB")
     assert "ignores prefetch" in cluster.run_command("archive-1", *arguments, expected_status=1).stderr
+
+
+def test_prefetch_for_an_unheard_satellite_waits_for_its_upgrade(old_cluster):
+    cluster = old_cluster
+    cluster.upgrade_nodes("archive-1", "gs-01")
+    put_shard(cluster, b"a")
+
+    def request_ground_pull(stream, *options):
+        arguments = ("pull", "shard", "--stream", stream, "--to", "sat-01", *options)
+        return cluster.run_json("archive-1", *arguments)["transfers"][0]
+
+    limited, abandoned = (request_ground_pull(stream, "--prefetch", "1GB") for stream in ("a", "b"))
+    unlimited = request_ground_pull("c")
+    cluster.start_nodes("sat-01")
+    wait_until(lambda: cluster.get_status(unlimited)["state"] == "visible")
+    wait_until(lambda: cluster.get_status(limited)["state"] == "failed")
+    assert "ignores prefetch" in cluster.get_status(limited)["reason"]
+    assert [pull["id"] for pull in cluster.run_json("sat-01", "status")["transfers"]] == [unlimited["id"]]
+
+    cluster.run_command("archive-1", "abandon", abandoned["id"])
+    wait_until(lambda: cluster.get_status(abandoned)["state"] == "abandoned")
+    cluster.upgrade_nodes("sat-01")
+    wait_until(lambda: cluster.get_status(limited)["state"] == "visible")
+    assert cluster.get_status(limited, "sat-01")["prefetch_bytes"] == 10**9

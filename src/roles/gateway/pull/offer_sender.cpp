@@ -103,8 +103,9 @@ void OfferSender::send_to_contact(NodeId orbital_node, NodeOffers& offers) {
   // Returns whether the window has room for another.
   const auto append_offer = [&](const TransferId& id) {
     const CustodyEntry* entry = ledger_.find_entry(id);
-    if (used_bytes < window_bytes && entry != nullptr && !offers.in_flight.contains(id)) {
-      const std::uint64_t size_bytes = encode_tagged(list.offers.emplace_back(describer_(*entry))).size();
+    const bool is_due = used_bytes < window_bytes && entry != nullptr && !offers.in_flight.contains(id);
+    if (std::optional<PullOffer> offer = is_due ? describer_(*entry) : std::nullopt) {
+      const std::uint64_t size_bytes = encode_tagged(list.offers.emplace_back(*std::move(offer))).size();
       offers.in_flight[id] = {context_.get_time(), size_bytes};
       used_bytes += size_bytes;
     }
@@ -131,7 +132,9 @@ void OfferSender::post_to_stations(NodeId orbital_node, const NodeOffers& offers
     if (!is_owner && std::get<0>(key) != kAbandonmentRank) break;
     if (used_bytes >= window_bytes || list.offers.size() == kMaximumPullsPerList) break;
     const CustodyEntry& entry = *ledger_.find_entry(std::get<TransferId>(key));
-    used_bytes += encode_tagged(list.offers.emplace_back(describer_(entry))).size();
+    std::optional<PullOffer> offer = describer_(entry);
+    if (!offer) continue;
+    used_bytes += encode_tagged(list.offers.emplace_back(*std::move(offer))).size();
     if (!entry.is_abandonment_requested)
       prefetch_list.items.push_back({.id = entry.id, .ranges = entry.get_payload_range()});
   }

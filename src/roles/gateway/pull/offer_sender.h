@@ -10,7 +10,8 @@ namespace obt {
 
 class OfferSender {
  public:
-  using Describer = std::function<PullOffer(const CustodyEntry&)>;
+  // Returns nullopt while the pull must not be offered.
+  using Describer = std::function<std::optional<PullOffer>(const CustodyEntry&)>;
   using NodePredicate = std::function<bool(NodeId orbital_node)>;
 
   using SendHandler = std::function<void(NodeId, const PullOfferList&)>;  // They went to a node in contact.

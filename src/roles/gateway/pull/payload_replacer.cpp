@@ -15,6 +15,12 @@ bool PayloadReplacer::is_undecodable(const CustodyEntry& entry) const {
              sources_.get_summaries().get_payload_version(entry.orbital_node);
 }
 
+bool PayloadReplacer::may_ignore_prefetch(const CustodyEntry& entry) const {
+  return entry.manifest && entry.manifest->prefetch_bytes > 0 &&
+         entry.manifest->signer != entry.orbital_node && !entry.is_abandonment_requested &&
+         sources_.get_summaries().get_payload_version(entry.orbital_node) == 0;
+}
+
 // Only a report shows the node's version for certain: this gateway may lack its summary, or have an old one.
 void PayloadReplacer::handle_report(NodeId orbital_node) {
   if (sources_.get_summaries().get_payload_version(orbital_node) >= kLatestPayloadVersion ||
@@ -22,7 +28,8 @@ void PayloadReplacer::handle_report(NodeId orbital_node) {
     return;
   next_scan_times_[orbital_node] = context_.get_time() + kReplacementScanInterval;
   std::map<bool, std::size_t> lookup_counts;  // Pulls without a replacement must not displace the others.
-  for (const CustodyEntry* entry : ledger_.list_entries(orbital_node)) {
+  for (CustodyEntry* entry : ledger_.list_entries(orbital_node)) {
+    if (may_ignore_prefetch(*entry)) handle_result_(*entry);
     if (is_undecodable(*entry) && !shards_.is_provisional(entry->id) &&
         ++lookup_counts[find_failure(*entry).has_value()] <= kMaximumReplacementLookups)
       start_lookup(*entry);
@@ -56,6 +63,12 @@ Reason PayloadReplacer::explain_payload(const CustodyEntry& entry) const {
 }
 
 std::optional<Reason> PayloadReplacer::find_failure(const CustodyEntry& entry) const {
+  if (const NodeSummary* summary = sources_.find_summary(entry.orbital_node);
+      summary != nullptr && may_ignore_prefetch(entry)) {
+    return Reason{ReasonCode::kPeerIncompatible,
+                  fmt::format("node {} runs obt {}, which ignores prefetch: upgrade it, or abandon the pull",
+                              context_.get_name(entry.orbital_node), summary->version)};
+  }
   if (!replacements_.contains(entry.id) || replacements_.get(entry.id) || !is_undecodable(entry))
     return std::nullopt;
   return explain_payload(entry);

@@ -1,5 +1,6 @@
 // Finds another payload for each pull whose node cannot decode the one that its ticket names, as after the
-// node was replaced by one of an earlier release. See journal/payload-replacement.md.
+// node was replaced by one of an earlier release. See journal/payload-replacement.md. It also fails the pulls
+// whose prefetch limit such a node would ignore.
 #pragma once
 
 #include "archive/status/source_tracker.h"
@@ -20,6 +21,8 @@ class PayloadReplacer {
         handle_result_(std::move(handle_result)) {}
 
   void handle_report(NodeId orbital_node);
+  // Whether the pull has prefetch_bytes, and its node runs release 0.4.0 or has not reported its release.
+  bool may_ignore_prefetch(const CustodyEntry& entry) const;
   void complete_offer(const CustodyEntry& entry, PullOffer& offer) const;
   std::optional<Reason> find_failure(const CustodyEntry& entry) const;  // Set if no replacement exists.
 

@@ -259,7 +259,8 @@ std::optional<std::uint64_t> PullSource::find_last_ticket_number(NodeId orbital_
 void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
   NodePulls& node = use_node(orbital_node);
   LogFollower<PullRecord>& follower = node.issuer.get_follower();
-  node.reported_boot_id = boot_id;
+  // The process may be the first that this gateway hears, or of another release.
+  if (std::exchange(node.reported_boot_id, boot_id) != boot_id) offers_.schedule_offers(orbital_node);
   for (auto& [stream, waived_boot_id] : node.waived_boot_ids)
     waived_boot_id = waived_boot_id.value_or(boot_id);
   std::erase_if(node.waived_boot_ids, [&](const auto& item) { return item.second != boot_id; });
@@ -642,7 +643,8 @@ bool PullSource::can_remove_obstacle(const CustodyEntry& entry, const StalledPul
          (!shards_.find_read_failure(entry.id) || shards_.find_replacement(entry.id));
 }
 
-PullOffer PullSource::describe_offer(const CustodyEntry& entry) const {
+std::optional<PullOffer> PullSource::describe_offer(const CustodyEntry& entry) const {
+  if (replacer_.may_ignore_prefetch(entry)) return std::nullopt;
   PullOffer offer{*entry.manifest, entry.is_abandonment_requested, shards_.find_read_failure(entry.id)};
   offer.abandoned_by = statuses_.find_abandoning_token(entry);
   offer.request.signature = {};

@@ -115,7 +115,7 @@ class PullSource final : private TicketListener {
   void update_offer(const CustodyEntry& entry);
   void confirm_offers(NodeId orbital_node, const PullOfferList& list);
   bool can_remove_obstacle(const CustodyEntry& entry, const StalledPull& pull) const;
-  PullOffer describe_offer(const CustodyEntry& entry) const;
+  std::optional<PullOffer> describe_offer(const CustodyEntry& entry) const;
   std::optional<Ticket> find_ticket(const CustodyEntry& entry) const;
   std::optional<Reason> find_history_wait(NodeId orbital_node, const std::string& stream) const;
 
