@@ -130,8 +130,9 @@ GCM's tags would take 16 bytes for each segment, and add nothing to the signed d
 I first put the encryption into `Content`. But a satellite of 0.4.0 copies the content into its signed request, unknown fields included, and so would have asked for what it cannot read.
 It copies no field of the reply's `Manifest`. With the field there, its request overrides the reply as any request does, and no negotiation is needed.
 
-A gateway guesses only for prefetching, and guesses "encrypted" unless the node's report is of 0.4.0. A station could replay such a report, so a gateway never returns to that guess.
-A satellite that is replaced by one of 0.4.0 therefore loses its prefetching.
+A gateway guesses only for prefetching. It first guessed "plaintext" while the node's report was of 0.4.0, but any report can predate an upgrade, and stations can withhold or replay one.
+It now always guesses "encrypted", so only the satellite's signed request for that pull yields plaintext. A satellite of 0.4.0 loses its prefetching once the archive has a payload key, which
+the upgrade creates last. Nodes of 0.4.0 get no ciphertext, because their demands have no payload version.
 
 ## Found on the way
 
@@ -151,8 +152,8 @@ A model that had written none of it read the cipher, its call sites and the flee
 | `fleet apply` from a backup of the key directory **reinstated a stolen node key**. The same held for a payload key, and for a removed node with an earlier key. | The former key forwarded a push again. | Fixed: the document lists former keys, and the command refuses them. |
 | A custodian computed its stored CRC in a second pass after the verification. A bit that flipped between the two got a valid checksum, which the second copy inherited, so the satellite could evict the only intact bytes. The SHA-256 chain used to catch that. | Reading, and a unit test | Fixed: the record must yield the received checksum. |
 | After the first apply, `keygen` did not rewrite the list of a node with a new id, which then could not start. | A replacement under the same name | Fixed. |
-| A gateway serves pulls as plaintext while its only report of a satellite is from 0.4.0. Stations relay reports, so they can withhold a new one, and by the code can replay an old one to a gateway that has none. | Plaintext on a station's disk, with a stale report | Open. Always encrypting would cost satellites of 0.4.0 their prefetching. `doctor` names the satellite meanwhile. |
-| An outdated cluster file or a mistyped id removes a running node without a question. `--restore-key` brings it back, but its pushes on the ground are `recovered` by then. | A satellite and a station | Open. A removal should have to be named. |
+| A gateway serves pulls as plaintext while its only report of a satellite is from 0.4.0. Stations relay reports, so they can withhold a new one, and by the code can replay an old one to a gateway that has none. | Plaintext on a station's disk, with a stale report | Fixed: [no report decides it](#old-satellites). |
+| An outdated cluster file or a mistyped id removes a running node without a question. `--restore-key` brings it back, but its pushes on the ground are `recovered` by then. | A satellite and a station | Fixed: a removal must be named. |
 
 Found sound, by reading:
 

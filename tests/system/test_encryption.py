@@ -232,7 +232,7 @@ def test_old_satellite_continues_unencrypted_until_its_upgrade(mixed_fleet):
     fleet.upgrade_nodes("archive-1")
     fleet.run_tool("keygen")
     fleet.upgrade_nodes("archive-1")
-    # The gateway has not heard the satellite, so it offers this pull encrypted.
+    # The gateway offers each pull encrypted, and the satellite's request overrides that.
     fleet.start_nodes("gs-01")
     pulled_contents.append(os.urandom(300_000))
     put_shard(fleet, pulled_contents[0])
@@ -259,7 +259,6 @@ def test_old_satellite_continues_unencrypted_until_its_upgrade(mixed_fleet):
 
 
 @requires_old_release
-@pytest.mark.xfail(strict=True, reason="the gateway trusts a report that predates the satellite's upgrade")
 def test_outdated_report_does_not_turn_off_the_encryption_of_pulls(mixed_fleet):
     fleet = mixed_fleet
     fleet.upgrade_nodes("archive-1", "gs-01")

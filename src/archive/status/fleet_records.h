@@ -38,8 +38,6 @@ struct NodeSummary {
   std::vector<NodeId> omitted_pull_stations;
   std::uint32_t payload_version = 0;  // From an orbital node: the highest PayloadVersion that it decodes.
   bool encrypts_pushes = false;       // From an orbital node: it knows a payload key.
-  // From an orbital node. A receiver never resets it, because a station can replay a report of release 0.4.0.
-  bool decrypts_payloads = false;
   std::optional<std::uint64_t> fleet_version;  // 0 without a fleet document. Release 0.4.0 sends none.
   Bytes key_proposal;
   std::vector<KeyId> payload_key_ids;  // From a gateway: those whose secrets it has.
@@ -50,7 +48,7 @@ struct NodeSummary {
   OBT_FIELDS(node, update_time, plan_version, capacity_bytes, used_bytes, evictable_bytes, push_backlog_bytes,
              pull_backlog_bytes, problems, version, key_id, growth_bytes_per_second, push_totals, is_draining,
              clock_offset, accepted_key_ids, public_keys_id, omitted_push_stations, omitted_pull_stations,
-             payload_version, encrypts_pushes, decrypts_payloads, fleet_version, key_proposal,
+             payload_version, encrypts_pushes, kRetiredField<bool>, fleet_version, key_proposal,
              payload_key_ids)
 };
 

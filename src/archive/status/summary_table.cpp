@@ -26,9 +26,7 @@ SummaryTable::SummaryTable(const NodeContext& context) : context_(context) {
 
 void SummaryTable::put_summary(const NodeSummary& summary) {
   Entry& entry = entries_[summary.node];
-  const bool has_decrypted_payloads = entry.summary.decrypts_payloads;
   entry.summary = summary;
-  entry.summary.decrypts_payloads |= has_decrypted_payloads;
   entry.summary.clock_offset.reset();
   entry.arrival_time = context_.get_time();
   const Duration remote_time = std::max(summary.update_time, WallTime()).time_since_epoch();

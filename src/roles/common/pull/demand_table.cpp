@@ -98,6 +98,7 @@ IntervalSet DemandTable::get_demanded_ranges(const CustodyEntry& entry, NodeId p
   if (peer == entry.orbital_node && indexed.demand.payload_version < kLatestPayloadVersion &&
       (content == nullptr || get_required_payload_version(*content) > indexed.demand.payload_version))
     return {};
+  if (indexed.demand.payload_version == 0 && entry.descriptor->is_encrypted) return {};
   const std::vector<DigestPrefix>& held_digests = indexed.demand.held_digests;
   if (item->is_reply_demanded && !held_digests.empty()) {
     if (content == nullptr || std::ranges::count(held_digests, get_digest_prefix(content->sha256)) > 0)

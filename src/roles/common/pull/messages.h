@@ -32,7 +32,9 @@ struct Demand {
   std::vector<DemandItem> items;
   // The ranges of an item that still awaits its reply are void if its content turns out to be among these.
   std::vector<DigestPrefix> held_digests;
-  PayloadVersion payload_version = 0;  // From orbit: the recipient sends no payload that needs a higher one.
+  // An orbital node gets no payload that needs a higher one. 0 is from release 0.4.0, which gets no
+  // ciphertext.
+  PayloadVersion payload_version = 0;
 
   bool operator==(const Demand&) const = default;
   OBT_FIELDS(orbital_node, items, held_digests, payload_version)

@@ -202,7 +202,9 @@ void ShardServer::sign_reply(CustodyEntry& entry, const Ticket& ticket, const st
   } else if (content) {
     reply.content = content;
     reply.content->segment_bytes = kPullSegmentBytes;
-    reply.encryption = select_encryption(reply, *reply.content);
+    // A node of release 0.4.0 overrides this with its signed request, which loses only what stations have
+    // prefetched. No report decides it, because a report can predate the node's upgrade.
+    reply.encryption = wrap_pull_secret(reply, *reply.content, {}, context_.self, context_.keys);
   }
   reply.state = reply.content || lookup_state == LookupState::kPending ? TransferState::kActive
                                                                        : TransferState::kFailed;
@@ -210,14 +212,6 @@ void ShardServer::sign_reply(CustodyEntry& entry, const Ticket& ticket, const st
   reply.revision = compute_reply_revision(reply, lookup_state == LookupState::kProvisional);
   sign_manifest(reply, context_.self, context_.keys);
   replies_.merge_reply(entry, reply);
-}
-
-// A node of release 0.4.0 overrides this with its request, which loses only what stations have prefetched.
-std::optional<PayloadEncryption> ShardServer::select_encryption(const Manifest& request,
-                                                                const Content& content) const {
-  const NodeSummary* summary = summaries_.find_summary(request.orbital_node);
-  if (summary != nullptr && !summary->decrypts_payloads) return std::nullopt;
-  return wrap_pull_secret(request, content, {}, context_.self, context_.keys);
 }
 
 std::optional<PayloadEncryption> ShardServer::describe_encryption(const CustodyEntry& entry) const {

@@ -96,7 +96,6 @@ class ShardServer {
 
   void sign_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content,
                   LookupState lookup_state);
-  std::optional<PayloadEncryption> select_encryption(const Manifest& request, const Content& content) const;
   std::shared_ptr<ObjectFragmentReader> find_push_reader(const CustodyEntry& entry);
   void handle_read_result(CustodyEntry& entry, Range range, const std::optional<Error>& error);
   bool is_persistent_device_error(const CustodyEntry& entry, Range range, const Error& error);

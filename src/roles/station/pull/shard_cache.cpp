@@ -184,7 +184,7 @@ Demand ShardCache::compute_demand(NodeId orbital_node) {
   const PrefetchHorizon horizon = compute_prefetch_horizon(
       *context_.plan, orbital_node, context_.self, context_.get_wall_time(),
       peers_.is_open(orbital_node) ? std::optional(peers_.get_state_age(orbital_node)) : std::nullopt);
-  Demand demand{.orbital_node = orbital_node};
+  Demand demand{.orbital_node = orbital_node, .payload_version = kLatestPayloadVersion};
   std::uint64_t preceding_bytes = 0;
   std::uint64_t demanded_bytes = 0;
   for (DemandItem& item : demands_.list_items(orbital_node, orbital_node)) {
