@@ -49,6 +49,14 @@ replaced after 30 s of contact without a shared range.
 **The usual scale of the fleet benchmark would do.** At a twentieth of the rates, a ring got 312 of 463 GB a day. Reports and beacons have intervals that are not scaled, and
 took 28% of the 1 Mbit/s uplink in a simulation of the first 50 s. At a fifth they take 5 to 6%, and the same ring gets 396. True rates were not run.
 
+## A standby's storage
+
+A standby deleted only after a restore, so it needed room for one more file than it kept. A restore that does not fit now counts as one of the kept files. The last file is never
+deleted for it: with a steady job, a standby with room for one checkpoint would almost never have one.
+
+Release 0.4.0 stores no mark on a standby's files, and trims the log that has their manifests. Deleting every restore of the followed stream would also delete a user's own, which the archive may have
+pruned since. But a pull's id has the hash of its idempotency key, so that key now depends only on what the satellite stores, and the satellite recomputes it. It misses a restore that was repeated after a refusal.
+
 ## Not done
 
 - Small distinct files get about 0.6 of a relayed uplink, with or without neighbors, because each change of source costs round trips.

@@ -103,56 +103,40 @@ def test_standby_returns_to_the_previous_checkpoint_when_the_newest_is_deleted(c
             wait_until(lambda: list_inbox_files(chain, "sat-01") == ["good"])
 
 
-class StaleInboxError(Exception):
-    """A standby's inbox does not have the expected files."""
-
-
-@pytest.mark.xfail(strict=True, raises=StaleInboxError, reason="a standby deletes only after a restore")
 def test_standby_follows_its_source_with_storage_for_only_the_kept_files(tmp_path):
     scenario = write_scenario(tmp_path / "scenario", node_settings={"sat-01": 'storage_bytes = "3500kB"'})
     cluster = Cluster(scenario, tmp_path / "output")
-
-    def has_restored_or_stalled(name):
-        transfers = cluster.run_json("sat-01", "status", "--stream", "standby")["transfers"]
-        is_stalled = any("waiting for storage" in pull["reason"] for pull in transfers)
-        return is_stalled or name in list_inbox_files(cluster, "sat-01")
-
     try:
         cluster.run_json("archive-1", "standby", "set", "sat-01/job", "--to", "sat-01", "--stream", "standby")
-        for name in ("a", "b", "c"):
-            (tmp_path / name).write_bytes(os.urandom(1_000_000))
-            cluster.run_json("sat-01", "push", tmp_path / name, "--stream", "job", "--wait")
-            wait_until(lambda name=name: has_restored_or_stalled(name))
-        if "c" not in list_inbox_files(cluster, "sat-01"):
-            raise StaleInboxError
+        for names in (["a"], ["a", "b"], ["b", "c"], ["c", "d"]):
+            (tmp_path / names[-1]).write_bytes(os.urandom(1_000_000))
+            cluster.run_json("sat-01", "push", tmp_path / names[-1], "--stream", "job", "--wait")
+            wait_until(lambda names=names: list_inbox_files(cluster, "sat-01") == names)
     finally:
         cluster.stop_processes()
 
 
 @requires_old_release
-@pytest.mark.xfail(
-    strict=True, raises=StaleInboxError, reason="release 0.4.0 does not mark a standby's files"
-)
 def test_upgraded_standby_deletes_its_earlier_checkpoints(tmp_path):
     cluster = MixedCluster(tmp_path)
-
-    def restore_file(name):
-        cluster.publish_file(name)
-        wait_until(lambda: name in list_inbox_files(cluster, "sat-01"))
-
+    target = ("--to", "sat-01", "--stream", "standby")
     try:
         cluster.start_nodes(*cluster.nodes)
         cluster.upgrade_nodes("archive-1", "gs-01")
-        cluster.run_json(
-            "archive-1", "standby", "set", "sat-01/s", "--to", "sat-01", "--stream", "standby", "--keep", 1
-        )
-        restore_file("a")
-        wait_until(lambda: cluster.run_json("archive-1", "status")["counts"]["visible"] == 2)
+        cluster.publish_file("manual")
+        cluster.run_command("archive-1", "pull", "objects/sat-01/s/1", *target, "--idempotency-key", "k")
+        cluster.publish_file("a")
+        cluster.run_json("archive-1", "standby", "set", "sat-01/s", *target, "--keep", 1)
+        wait_until(lambda: cluster.run_json("archive-1", "status")["counts"]["visible"] == 4)
+        assert list_inbox_files(cluster, "sat-01") == ["a", "manual"]
         cluster.upgrade_nodes("sat-01")
-        restore_file("b")
-        restore_file("c")
-        wait_until(lambda: "b" not in list_inbox_files(cluster, "sat-01"))
-        if list_inbox_files(cluster, "sat-01") != ["c"]:
-            raise StaleInboxError
+        cluster.publish_file("b")
+        wait_until(lambda: list_inbox_files(cluster, "sat-01") == ["b", "manual"])
     finally:
         cluster.kill_nodes(*cluster.processes)
+
+
+def test_group_selector_on_a_satellite_names_the_archive_node(chain):
+    result = chain.run_command("sat-01", "ls", "groups/job/latest", expected_status=2)
+    assert "only an archive node" in result.stderr
+    chain.run_command("sat-01", "ls", "groups")

@@ -61,9 +61,19 @@ std::optional<QueryParameters> parse_group_selector(const ClientSession& session
   const auto hides_groups = [](const NodeConfig& node) {
     return to_lower_case(node.name) + '/' == kGroupPrefix;
   };
-  if (session.node.role != Role::kArchive || !(selector + '/').starts_with(kGroupPrefix) ||
-      std::ranges::any_of(session.cluster.nodes, hides_groups))
+  if (!(selector + '/').starts_with(kGroupPrefix) || std::ranges::any_of(session.cluster.nodes, hides_groups))
     return std::nullopt;
+  if (session.node.role != Role::kArchive) {
+    // An inbox may have a stream with that name, which a sequence number follows.
+    const std::string rest = selector.substr(std::min(selector.size(), kGroupPrefix.size()));
+    const std::string component = rest.substr(0, rest.find('/'));
+    if (component == "latest" || component.find_first_not_of("0123456789") == component.npos)
+      return std::nullopt;
+    throw UsageError(
+        fmt::format("selector '{}' names a group, which only an archive node knows, and {} is "
+                    "none: pass --node with an archive node",
+                    selector, session.node.name));
+  }
   constexpr std::array kComponentNames = {"group", "step", "rank"};
   QueryParameters query;
   for (const Path& component : Path(selector.substr(std::min(selector.size(), kGroupPrefix.size())))) {

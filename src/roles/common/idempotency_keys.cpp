@@ -51,6 +51,13 @@ std::string format_replacement_key(const TransferId& replaced_id) {
   return "replaces/" + to_string(replaced_id);
 }
 
+std::string format_standby_key(const std::string& stream, const std::string& object,
+                               const Sha256Digest& sha256, const TransferId& superseded_id) {
+  const std::string text =
+      fmt::format("{}/{}/{}/{}", stream, format_hex(sha256), to_string(superseded_id), object);
+  return "standby-" + format_hex(compute_sha256(as_bytes(text)));
+}
+
 // A status moves from memory to the database, so they are searched in that order.
 std::optional<TransferStatus> read_key_holder(const Catalog& catalog, const std::string& stored_key) {
   if (std::optional<TransferStatus> holder = catalog.find_by_idempotency_key(stored_key)) return holder;

@@ -26,6 +26,9 @@ std::string format_ground_request_key(const Submission& submission, NodeId desti
 // The stored key of the first ground request with that key, and of the one that follows a transfer.
 std::string format_first_ground_key(const Submission& submission, NodeId destination);
 std::string format_replacement_key(const TransferId& replaced_id);
+// The user's key of a standby's restore of `object`. superseded_id is zero, or an earlier restore of it.
+std::string format_standby_key(const std::string& stream, const std::string& object,
+                               const Sha256Digest& sha256, const TransferId& superseded_id);
 
 // These block and throw Error. They leave the transfer in the catalog's memory.
 std::optional<TransferStatus> read_key_holder(const Catalog& catalog, const std::string& stored_key);

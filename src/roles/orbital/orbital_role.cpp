@@ -18,9 +18,9 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
              services.encoder_thread_count),
       base_supplier_(agent_.context, services.file_system, agent_.router, agent_.ledger, catalog_, bases_,
                      registry_, chain_, std::bind_front(&OrbitalRole::abandon_push, this)),
+      standby_pruner_(agent_.context, services.file_system, catalog_),
       neighbors_(agent_, services.file_system, replies_, statuses_, inbox_, inbox_space_, bases_,
                  services.filter_served_fragment),
-      standby_pruner_(agent_.context, services.file_system, catalog_),
       outcome_witness_(agent_.context, agent_.router, agent_.ledger, catalog_, services.receipts),
       refusals_(agent_.context, agent_.router, agent_.ledger, catalog_, statuses_),
       reporter_(agent_.context, agent_.peers, agent_.router, agent_.ledger, statuses_, refusals_,
@@ -215,7 +215,6 @@ std::vector<NodeSummary> OrbitalRole::list_summaries() const {
   summary.omitted_pull_stations = schedule_.list_rejecting_stations(Direction::kPull);
   summary.payload_version = kLatestPayloadVersion;
   summary.encrypts_pushes = agent_.context.keys.find_payload_public_key().has_value();
-  summary.decrypts_payloads = true;
   return {summary};
 }
 

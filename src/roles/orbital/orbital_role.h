@@ -115,9 +115,10 @@ class OrbitalRole final : public TransferEndpoint, private CustodyListener {
   ClaimRevoker revoker_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, bypass_};
   OfferReceiver offers_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
                         catalog_,       statuses_,    inbox_};
-  PullReserver pull_reserver_{agent_.context.loop, agent_.ledger, statuses_, schedule_, inbox_, inbox_space_};
-  NeighborCache neighbors_;
   StandbyPruner standby_pruner_;
+  PullReserver pull_reserver_{agent_.context.loop, agent_.ledger,  statuses_, schedule_, inbox_,
+                              inbox_space_,        standby_pruner_};
+  NeighborCache neighbors_;
   PullPlanner pull_planner_{agent_.context, *agent_.link,       agent_.peers,   agent_.router, agent_.ledger,
                             statuses_,      inbox_.get_queue(), pull_reserver_, inbox_space_,  neighbors_};
   ShardLister shard_lister_{agent_.context, agent_.peers, agent_.router};

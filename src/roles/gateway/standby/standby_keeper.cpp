@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/status/status_text.h"
+#include "roles/common/idempotency_keys.h"
 
 namespace obt {
 namespace {
@@ -106,8 +107,8 @@ void StandbyKeeper::update_standby(const StandbyStream& standby, const StandbySt
                        {.stream = standby.stream,
                         .name = object,
                         .priority = rule.priority,
-                        .idempotency_key = fmt::format("standby-{}-{}-{}", to_string(state.newest_push->id),
-                                                       to_string(superseded_id), standby.stream),
+                        .idempotency_key = format_standby_key(
+                            standby.stream, object, state.newest_push->content->sha256, superseded_id),
                         .token_name = rule.token_name,
                         .kept_file_count = rule.kept_count},
                        ignore_status, log_error);

@@ -23,13 +23,15 @@ bool is_supply_for(const CustodyEntry& supply, const CustodyEntry& pull) {
 }  // namespace
 
 PullReserver::PullReserver(EventLoop& loop, Ledger& ledger, StatusPublisher& statuses,
-                           TransferSchedule& schedule, Inbox& inbox, InboxSpace& space)
+                           TransferSchedule& schedule, Inbox& inbox, InboxSpace& space,
+                           StandbyPruner& standby_pruner)
     : loop_(loop),
       ledger_(ledger),
       statuses_(statuses),
       schedule_(schedule),
       inbox_(inbox),
       space_(space),
+      standby_pruner_(standby_pruner),
       status_timer_(loop, [this] { update_blocked_statuses(); }) {
   inbox_.reserve_admitted_pull = [this](const CustodyEntry& entry) {
     const bool was_stream_stopped = unreserved_ids_.contains(entry.manifest->stream);
@@ -82,6 +84,7 @@ std::vector<CustodyEntry*> PullReserver::select_pulls(std::uint64_t lookahead_by
       // A reservation for the compressed size alone must not keep other pulls waiting.
       if (space_.is_reserved(entry->id)) cancel_reservation(*entry);
       unreserved_ids[request.stream] = entry->id;
+      standby_pruner_.handle_unreserved_pull(request);
     } else if (!inbox_.copy_if_held(*entry) && !is_paused &&
                (is_blocked(*entry) || selected_digests.insert(request.content->sha256).second)) {
       lookahead_bytes = subtract_saturating(

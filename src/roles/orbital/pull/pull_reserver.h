@@ -2,13 +2,14 @@
 #pragma once
 
 #include "roles/orbital/pull/inbox.h"
+#include "roles/orbital/pull/standby_pruner.h"
 
 namespace obt {
 
 class PullReserver {
  public:
   PullReserver(EventLoop& loop, Ledger& ledger, StatusPublisher& statuses, TransferSchedule& schedule,
-               Inbox& inbox, InboxSpace& space);
+               Inbox& inbox, InboxSpace& space, StandbyPruner& standby_pruner);
 
   // Returns the next pulls that need data, in send order. Those within lookahead_bytes have reservations.
   std::vector<CustodyEntry*> select_pulls(std::uint64_t lookahead_bytes);
@@ -42,6 +43,7 @@ class PullReserver {
   TransferSchedule& schedule_;
   Inbox& inbox_;
   InboxSpace& space_;
+  StandbyPruner& standby_pruner_;
   std::map<std::string, TransferId> unreserved_ids_;  // By stream: its first pull that does not fit.
   std::set<std::string> stale_streams_;               // Their statuses predate a change of unreserved_ids_.
   std::map<std::string, TransferId> full_streams_;    // With their first pull beyond its prefetch_bytes.

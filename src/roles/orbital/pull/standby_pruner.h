@@ -12,13 +12,18 @@ class StandbyPruner {
   StandbyPruner(NodeContext& context, FileSystem& file_system, Catalog& catalog);
 
   void handle_visible_pull(const Manifest& request);
+  void handle_unreserved_pull(const Manifest& request);  // Its file does not fit.
 
  private:
+  void schedule_deletion(const Manifest& request);
   JobAttempt prepare_deletion();
+  void delete_older_files(const TransferId& id) const;  // Blocks.
 
   Catalog& catalog_;
   const PublishedFiles files_;
-  std::map<std::string, TransferId> newest_ids_;  // By stream, until it is pruned.
+  std::map<std::string, TransferId> newest_ids_;      // By stream, until it is pruned.
+  std::map<std::string, TransferId> unreserved_ids_;  // By stream: the last one that was handled.
+  bool has_new_request_ = false;                      // Since the last attempt began.
   RetriedJob job_;
 };
 
