@@ -26,6 +26,24 @@ The goal is that a gateway's cost follows its own satellites. [Log notices](log-
   lost pulls wait for that.
 - **One listener instead of observers.** `CustodyListener` has a method for each event of the custody layer. The gateway's registrations fell from 26 to 3. Stations and orbital nodes do not use it yet.
 
+## An owner that is behind
+
+A listing asked only the owner, by the requester's view. An owner that had just woken, or that the station and the standby could not hear, omitted what the standby had accepted, and
+nothing said so.
+
+| Option | Verdict |
+|---|---|
+| Warn for some seconds after each change of owner | A timeout would decide. A woken owner has seen no change, and a partial partition lasts longer than any timeout. |
+| Each gateway names the nodes that it takes itself for the owner of | It misses the time after they agree, in which the owner still reads the log and receives the manifests. |
+| Merge the listings of all gateways | The standby has every pending pull, so each listing doubles, and counts cannot be merged. |
+| Compare log ends in the replies to one query | The standby can reply later than the owner, with a newer record: false warnings under any load. |
+| **Ask the other gateways first** | Chosen. They return the ends of the logs that they follow, and the ids of the pending transfers that no log has. The owner compares, warns, and reads. |
+
+That costs one more round trip, which needs no worker thread. A lookup by id asks the standby too, and a final status wins. Two gaps remain: a transfer that only a silent gateway behind the owner in
+the ranking knows, and the single indexing job that follows a skip to a publication snapshot.
+
+Pulls with idempotency keys failed with HTTP 503 after a takeover because only the log's follower counted as progress of the store, and not the reader of its history.
+
 ## Memory
 
 With 4,096 satellites, 4 gateways and a plan of 725,000 rows, a gateway took 224 MiB, of which the plan needs 44. Indexes of the exact size and a `malloc_trim()` after the load

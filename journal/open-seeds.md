@@ -53,7 +53,7 @@ Most failures since fc468c4 were of a new kind, and about half were faults of th
 
 ## Since 67defd8a
 
-Fixed: [a lost ticket overtaken in an unnoticed restore](bugs/lost-ticket-is-overtaken-in-unnoticed-restore.md), and
+Fixed: [a release that outlasted its receipt](bugs/release-outlasts-its-receipt.md), [a lost ticket overtaken in an unnoticed restore](bugs/lost-ticket-is-overtaken-in-unnoticed-restore.md), and
 [a false `waiting_for_station_storage`](bugs/withheld-credit-is-called-full-storage.md), 7 of 5,800 seeds. Two failures were errors of the checker, which knew two documented
 outcomes for other transfers, but not for a restore: the abandonment of its push after a promotion (91000181), and a refusal after a rollback and a restart (91000726).
 
@@ -63,8 +63,7 @@ These are **open**, and have no test.
 |---|---|---|---|
 | 103000099 | 1 of 6,600 | A restore never appears | The promoted mirror lacked its push, and the gateway's disk was rolled back. The gateway refuses the restore as "names no push", a second before it publishes that push again. It should wait while that node's log is closed. |
 | 99000068 | 1 of 6,600 | A false `newest_file_vanished` | Not traced. It needs an early promotion. 67defd8a fails it too. |
-| 98000103, with `--faults store_restore,orbital_disk_loss,archive_outage,kill,damaged_record,expired_records` | 1 of 1,400 such seeds | A push stays "in custody on the ground" | A station released it and was killed. The store and the gateway were then rolled back together, and no node noticed. The satellite keeps its copy, and never sends it again. ec250933 fails 3 of 150 timings of the minimized history. |
-| 93000753, with `gateway_disk_loss` in place of `expired_records` | 1 of 1,400 such seeds | A pull is `failed` with `data_lost` | The base of its delta was [collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md). The next contact replaces the payload. ec250933 fails it too. |
+| 93000753, with `--faults store_restore,orbital_disk_loss,archive_outage,kill,damaged_record,gateway_disk_loss` | 1 of 1,400 such seeds | A pull is `failed` with `data_lost` | The base of its delta was [collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md). The next contact replaces the payload. ec250933 fails it too. |
 
 ### Exemptions that were narrowed
 

@@ -28,6 +28,9 @@ Each owner sends totals by stream, in a query of its own, because `/v1/status` a
 owner has not answered, is catching up, or has no report of the node. The bytes of a push on which the node has not reported to this process
 are `unknown_bytes`, and so is the part of a reported backlog for which no manifest has arrived. Both rank as bytes with one copy.
 
+The fleet's total stayed wrong after a restart, because it had no column for unknown bytes. Storing each report would not have helped a standby that takes over. Without a report,
+a push's `single_copy_bytes` now include what no ground node claims: its manifest shows that the satellite has that, and no other copy is known.
+
 ## Cost
 
 `list_streams()` with one `list_files()` for each stream was rejected on reading: each call scans the table of categories, which is quadratic

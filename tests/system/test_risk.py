@@ -105,6 +105,9 @@ def test_restarted_gateway_does_not_report_pending_bytes_as_safe(start_cluster, 
     cluster.restart_node("archive-1")
     wait_until(lambda: (get_row().get("unknown_bytes") or 0) > LARGE_FILE_BYTES / 2)
     wait_until(lambda: get_row()["lacks_checkpoint"])
+    assert get_row()["single_copy_bytes"] < LARGE_FILE_BYTES / 2
+    metrics = send_request(open_connection(cluster, "archive-1"), "GET", "/metrics")[1].decode()
+    assert float(re.findall(r"^obt_single_copy_bytes (\S+)", metrics, re.M)[0]) > LARGE_FILE_BYTES / 2
 
 
 def test_dashboard_pages_and_filters_on_the_server(browser, cluster, tmp_path):

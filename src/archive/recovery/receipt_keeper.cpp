@@ -35,7 +35,10 @@ void ReceiptKeeper::handle_update(const MessageOrigin& gateway, const ReceiptUpd
   for (const Receipt& receipt : update.new_receipts) accept_receipt(gateway, receipt);
 }
 
-void ReceiptKeeper::store_book() { put_node_record(context_.store, kReceiptsRecord, book_); }
+void ReceiptKeeper::store_book() {
+  store_timer_.cancel();
+  put_node_record(context_.store, kReceiptsRecord, book_);
+}
 
 // An orbital node repeats its report throughout a contact, because it cannot see a gateway restart.
 void ReceiptKeeper::repeat_report() {

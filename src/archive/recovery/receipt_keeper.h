@@ -14,6 +14,10 @@ class ReceiptKeeper {
   // Call it in the loop callback that acts on the gateway's message, so that both share a commit in orbit.
   // Returns false if the receipt is of an earlier epoch: the store may then lack what the message states.
   bool accept_receipt(const MessageOrigin& gateway, const std::optional<Receipt>& receipt);
+  // Puts the accepted receipts into the next commit. A ground node otherwise stores them after a delay.
+  void flush_receipts() {
+    if (store_timer_.is_armed()) store_book();
+  }
   void handle_update(const MessageOrigin& gateway, const ReceiptUpdate& update);
   // The report precedes the data of the contact, so the gateway verifies it before it publishes that data.
   void handle_contact_change(NodeId peer, ContactState state) {

@@ -5,6 +5,14 @@
 
 namespace obt {
 
+std::uint64_t count_ground_bytes(const TransferStatus& push) {
+  IntervalSet ranges;
+  for (const CustodianStatus& custodian : push.custodians) {
+    if (custodian.node != push.orbital_node) ranges |= custodian.ranges;
+  }
+  return ranges.count_bytes();
+}
+
 std::vector<PendingPushes> sum_pending_pushes(const Catalog& catalog, const std::set<NodeId>& nodes,
                                               Role role) {
   std::map<std::tuple<NodeId, std::string, std::string, std::string>, PendingPushes> totals;
@@ -18,9 +26,11 @@ std::vector<PendingPushes> sum_pending_pushes(const Catalog& catalog, const std:
     if (total.count++ == 0) total = {push.orbital_node, push.stream, label.group, label.history_id, 1};
     const std::uint64_t payload_bytes = push.content ? push.content->payload_bytes : 0;
     total.payload_bytes += payload_bytes;
-    total.single_copy_bytes += push.single_copy_bytes;
-    if (role == Role::kArchive && !push.remote_update_time)
-      total.unknown_bytes += subtract_saturating(payload_bytes, push.custody_bytes);
+    const std::uint64_t unknown_bytes = role == Role::kArchive && !push.remote_update_time
+                                            ? subtract_saturating(payload_bytes, count_ground_bytes(push))
+                                            : 0;
+    total.single_copy_bytes += subtract_saturating(push.single_copy_bytes, unknown_bytes);
+    total.unknown_bytes += unknown_bytes;
   });
   std::vector<PendingPushes> pushes;
   pushes.reserve(totals.size());

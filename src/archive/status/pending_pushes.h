@@ -13,10 +13,13 @@ struct PendingPushes {
   std::uint64_t count = 0;
   std::uint64_t payload_bytes = 0;
   std::uint64_t single_copy_bytes = 0;
-  std::uint64_t unknown_bytes = 0;  // They have not arrived, and their orbital node has not reported on them.
+  std::uint64_t unknown_bytes = 0;  // No ground node claims them, and their orbital node has not reported.
 
   OBT_FIELDS(node, stream, group, history_id, count, payload_bytes, single_copy_bytes, unknown_bytes)
 };
+
+// The payload bytes that the custodians of `push` hold, apart from its orbital node.
+std::uint64_t count_ground_bytes(const TransferStatus& push);
 
 // `role` is that of the catalog's node. The work is proportional to the number of pending transfers.
 std::vector<PendingPushes> sum_pending_pushes(const Catalog& catalog, const std::set<NodeId>& nodes,

@@ -62,6 +62,12 @@ bool TicketBook::is_blocked(const TransferId& id) const {
          !ready_streams_.contains(pull->second.stream->first);
 }
 
+std::size_t TicketBook::count_tickets() const {
+  std::size_t ticket_count = 0;
+  for (const auto& [name, stream] : streams_) ticket_count += stream.tickets.size();
+  return ticket_count;
+}
+
 std::optional<Ticket> TicketBook::find_ticket(const TransferId& id) const {
   const auto pull = pulls_.find(id);
   if (pull == pulls_.end() || pull->second.number == 0) return std::nullopt;

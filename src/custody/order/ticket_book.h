@@ -36,6 +36,7 @@ class TicketBook {
 
   bool contains(const TransferId& id) const { return pulls_.contains(id); }
   bool empty() const { return pulls_.empty(); }
+  std::size_t count_tickets() const;
   std::optional<Ticket> find_ticket(const TransferId& id) const;
   // The pull with the stream's first ticket above `number`.
   std::optional<TransferId> find_next_pull(const std::string& stream, std::uint64_t number) const;

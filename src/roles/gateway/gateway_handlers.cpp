@@ -20,6 +20,7 @@ void GatewayRole::register_handlers() {
     if (agent_.context.is_gateway(origin.node)) command_log_.schedule_read();
   });
 
+  rpc_.add_handler<FollowedNodeQuery>(std::bind_front(&FleetResponder::handle_follower_query, &responder_));
   rpc_.add_handler<TransferLookup>(std::bind_front(&FleetResponder::handle_lookup, &responder_));
   rpc_.add_handler<StatusPageQuery>(std::bind_front(&FleetResponder::handle_page_query, &responder_));
   rpc_.add_handler<OverviewQuery>(std::bind_front(&FleetResponder::handle_overview_query, &responder_));

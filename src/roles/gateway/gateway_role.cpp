@@ -73,7 +73,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
                 std::bind_front(&FailureDetector::find_failure, &failures_),
                 std::bind_front(&PullSource::find_abandoned_prefix, &pulls_)),
       responder_(agent_.context, agent_.ledger, catalog_, sources_, storage_monitor_, archive_monitor_,
-                 archive.get_object_store(), publication_, pulls_) {
+                 archive.get_object_store(), publication_, pulls_, logs_) {
   record_deferred_deletions(agent_.context.store, *archive.get_object_store());
   register_handlers();
 

@@ -53,6 +53,9 @@ void GatewayRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
   const std::uint64_t held_bytes = agent_.ledger.get_held_ranges(entry).count_bytes();
   const std::uint64_t size_bytes = entry.get_payload_range().size();
   status.custody_bytes = std::max(status.custody_bytes, held_bytes);
+  // After a restart or a takeover, the node's next report may be hours away.
+  if (!status.remote_update_time && !failures_.has_source_lost(entry))
+    status.single_copy_bytes = subtract_saturating(size_bytes, count_ground_bytes(status));
   status.single_copy_bytes = std::min(status.single_copy_bytes, size_bytes - held_bytes) +
                              rebuilder_.get_single_copy_ranges(entry).count_bytes();
   const Publisher& publisher = publication_.get_publisher();

@@ -1,5 +1,7 @@
 #include "roles/gateway/log_monitor.h"
 
+#include "archive/publication/node_publisher.h"
+
 namespace obt {
 namespace {
 
@@ -56,6 +58,22 @@ void LogMonitor::handle_log_end(const LogEnd& log) {
   } else if (context_.is_orbital(log.orbital_node)) {
     takes_record ? pulls_.apply_record(log) : pulls_.read_up_to(log.orbital_node, log.end);
   }
+}
+
+bool LogMonitor::require_log_end(const LogEnd& log) {
+  const auto& [key, end] = log.end;
+  if (end.epoch != archive_monitor_.get_epoch()) return end.epoch < archive_monitor_.get_epoch();
+  const NodeId node = log.orbital_node;
+  // During a rolling rename, the other gateway's key may be neither of these.
+  if (key == format_log_key(Direction::kPush, context_.get_name(node))) {
+    const NodePublisher* publisher = publication_.get_publisher().find_node(node);
+    if (publisher != nullptr && publisher->get_log_end() >= end.next_index) return true;
+    publication_.read_log(node);
+    return false;
+  }
+  if (key != pulls_.get_log_key(node) || pulls_.get_log_end(node) >= end.next_index) return true;
+  pulls_.read_log(node);
+  return false;
 }
 
 void LogMonitor::handle_gateway_contact(NodeId gateway) {

@@ -22,9 +22,11 @@ class LogMonitor {
   void handle_log_end(const LogEnd& log);
   void handle_gateway_contact(NodeId gateway);  // The contact has opened.
   void handle_ownership_change();
+  std::vector<LogEnd> list_log_ends(std::span<const NodeId> orbital_nodes);
+  // Returns whether this gateway has applied the log up to log.end. If not, it reads the log.
+  bool require_log_end(const LogEnd& log);
 
  private:
-  std::vector<LogEnd> list_log_ends(std::span<const NodeId> orbital_nodes);
   void send_log_ends(NodeId gateway, std::span<const NodeId> orbital_nodes);
   void update_owned_nodes();
   void handle_tick();

@@ -35,7 +35,10 @@ StationRole::StationRole(const RoleServices& services)
   serve_survey_queries(agent_.context, agent_.router, agent_.ledger, scope_);
   agent_.router.add_handler<FinalNotice>(
       [this, &receipts = services.receipts](const MessageOrigin& origin, const FinalNotice& notice) {
-        if (receipts.accept_receipt(origin, notice.receipt)) handle_final_notice(origin, notice);
+        if (!receipts.accept_receipt(origin, notice.receipt)) return;
+        handle_final_notice(origin, notice);
+        // A release that outlasts its receipt would hide a rollback, and keep the source from resending.
+        if (released_pushes_.contains_push(notice.id)) receipts.flush_receipts();
       });
   agent_.claims.acknowledgment_observers.add_observer(
       std::bind_front(&PushForwarder::record_acknowledgment, &forwarder_));

@@ -1,6 +1,7 @@
 // A gateway holds only the pulls of its own orbital nodes, and answers for the others by asking their owners.
 #include "custody/messaging/gateway_assignment.h"
 #include "programs/lab/simulated_fleet.h"
+#include "roles/common/command_log.h"
 #include "roles/gateway/fleet/fleet_reader.h"
 #include "roles/gateway/pull/pull_snapshot.h"
 
@@ -18,6 +19,7 @@ struct SimulatedPartitionTest : SimulatedFleet {
     for (const char* name : {"archive-2", "archive-3", "archive-4"})
       scenario.nodes.push_back({name, Role::kArchive});
     options.inspect_nodes = [this](const SimulationContext& context, SimulatedNodes& nodes) {
+      last_time = context.get_time();
       for (const auto& [time, node, action] : actions) {
         if (time == context.get_time()) action(nodes.at(node).get_engine());
       }
@@ -45,6 +47,15 @@ struct SimulatedPartitionTest : SimulatedFleet {
     });
   }
 
+  // Only last_gateway hears the owner.
+  void isolate_owner(Duration start, Duration end) {
+    simulation_case.packet_filter = [=, this](NodePair pair, Duration time, std::size_t) {
+      const bool is_lost = (pair.first == owner || pair.second == owner) && pair.first != last_gateway &&
+                           pair.second != last_gateway && start <= time && time < end;
+      return is_lost ? std::nullopt : std::optional<Duration>(0s);
+    };
+  }
+
   const std::vector<NodeId> ranking =
       rank_gateways({kSatellite}, {kArchive, kArchive + 1, kArchive + 2, kArchive + 3}, {}).at(kSatellite);
   const NodeId owner = ranking[0];
@@ -53,6 +64,7 @@ struct SimulatedPartitionTest : SimulatedFleet {
   const NodeId last_gateway = ranking[3];
   std::vector<std::tuple<Duration, NodeId, Action>> actions;
   std::vector<StatusPage> pages;
+  Duration last_time{};  // Of the last inspection.
 };
 
 INSTANTIATE_TEST_SUITE_P(, SimulatedPartitionTest, testing::Values(LinkProtocol::kCompact),
@@ -99,6 +111,31 @@ TEST_P(SimulatedPartitionTest, NewOwnerStartsFromTheSnapshotAndReadsTheHistoryAf
   EXPECT_TRUE(has_snapshot);
 }
 
+TEST_P(SimulatedPartitionTest, RequestWithAKeyWaitsWhileANewOwnerReadsTheHistory) {
+  constexpr std::size_t kPullCount = 600;
+  add_pass(kStation, 1s, 55s);
+  for (std::size_t index = 0; index < kPullCount; ++index) add_pull(2s + index * 85ms, third_gateway, 100);
+  scenario.events = {{60s, kKill, owner, 80s}, {60s, kKill, standby, 80s}};
+  options.inspect_nodes = [&, run_actions = options.inspect_nodes](const SimulationContext& context,
+                                                                   SimulatedNodes& nodes) {
+    // A job then takes up to 3 s, which is less than kStoreTimeout.
+    if (context.get_time() == 60s) nodes.at(third_gateway).set_maximum_store_delay(1500ms);
+    run_actions(context, nodes);
+  };
+  simulation_case.must_drain = false;
+  scenario.duration = 110s;
+  scenario.drain = 0s;
+  std::optional<Duration> wait_time;
+  actions.emplace_back(63s, last_gateway, [&](Engine& engine) {
+    engine.submit_pull(
+        kSatellite, {.stream = "shards", .name = "keyed", .idempotency_key = "key"},
+        [&](const TransferStatus&) { wait_time = last_time - 63s; },
+        [](const Error& error) { ADD_FAILURE() << error.what(); });
+  });
+  run_fleet();
+  EXPECT_GT(wait_time, 2 * kStoreTimeout);
+}
+
 TEST_P(SimulatedPartitionTest, OnlyTheOwnerAndItsStandbyHoldAPull) {
   add_pull(3s, last_gateway);
   add_pass(kStation, 10s, 12s);
@@ -142,6 +179,72 @@ TEST_P(SimulatedPartitionTest, QueryThatMeetsAPausedOwnerIsAnsweredByTheStandby)
       pages.at(0).warning,
       fmt::format("archive-{} is unreachable, and may know newer transfers or states", owner - kArchive + 1));
   EXPECT_EQ(pages.at(1).warning, "");
+}
+
+// The station and the standby hear each other, but not the owner. last_gateway hears both gateways.
+TEST_P(SimulatedPartitionTest, ListingWarnsWhileTwoGatewaysTakeThemselvesForTheOwner) {
+  add_push(10 * kBytesPerSecond, 4s);
+  add_pass(kStation, 6s, 8s);
+  add_pass(kStation, 25s, 40s);
+  isolate_owner(3s, 15s);
+  for (const Duration time : {5s, 10s, 22s}) list_statuses(time, last_gateway);
+  list_statuses(23s, last_gateway, {.node_name = "sat"});
+  std::string overview_warning;
+  actions.emplace_back(10s, last_gateway, [&](Engine& engine) {
+    engine.get_fleet_reader().collect_overview(
+        [&](const RpcResult<FleetOverview>& result) { overview_warning = result.reply.warning; });
+  });
+  expect_all_visible();
+  EXPECT_EQ(pages.at(0).warning, "");
+  EXPECT_TRUE(pages.at(1).statuses.empty());
+  EXPECT_THAT(pages.at(1).warning, HasSubstr("lacks newer transfers or states of sat"));
+  EXPECT_EQ(overview_warning, pages.at(1).warning);
+  for (const StatusPage& page : std::span(pages).subspan(2)) {
+    EXPECT_EQ(page.statuses.size(), 1);
+    EXPECT_EQ(page.warning, "");
+  }
+}
+
+TEST_P(SimulatedPartitionTest, PullThatTheStandbyHasFinishedIsNotListedAsPendingWithoutAWarning) {
+  add_pull(1s, owner);
+  add_pass(kStation, 6s, 8s);
+  isolate_owner(3s, 15s);
+  for (const Duration time : {2s, 7s, 8s}) list_statuses(time, last_gateway);
+  std::optional<TransferState> found_state;
+  // The first lookup leaves the pull's node in the requester's cache, so the second asks fewer gateways.
+  for (const Duration time : {5s, 7s}) {
+    actions.emplace_back(time, last_gateway, [&](Engine& engine) {
+      const TransferId id = pages.at(0).statuses.at(0).id;
+      engine.get_fleet_reader().find_transfers({.ids = {id}},
+                                               [&, id](const RpcResult<TransferSearch>& result) {
+                                                 found_state = result.reply.transfers.at(id).status.state;
+                                               });
+    });
+  }
+  expect_all_visible();
+  EXPECT_EQ(found_state, TransferState::kVisible);
+  EXPECT_EQ(pages.at(1).statuses.at(0).state, TransferState::kQueued);
+  EXPECT_THAT(pages.at(1).warning, HasSubstr("lacks newer transfers or states of sat"));
+  EXPECT_EQ(pages.at(2).statuses.at(0).state, TransferState::kVisible);
+  EXPECT_EQ(pages.at(2).warning, "");
+}
+
+TEST_P(SimulatedPartitionTest, BytesThatAreOnlyInOrbitHaveOneCopyAfterAGatewayRestart) {
+  add_push(10 * kBytesPerSecond);
+  add_pass(kStation, 3s, 6s);
+  add_pass(kStation, 25s, 40s);
+  scenario.events = {{12s, kKill, owner, 1s}};
+  std::vector<std::uint64_t> totals;
+  for (const Duration time : {11s, 20s}) {
+    actions.emplace_back(time, last_gateway, [&](Engine& engine) {
+      engine.get_fleet_reader().collect_overview([&](const RpcResult<FleetOverview>& result) {
+        totals.push_back(result.reply.transfers.pending.single_copy_bytes);
+      });
+    });
+  }
+  expect_all_visible();
+  EXPECT_GT(totals.at(0), 6 * kBytesPerSecond);
+  EXPECT_NEAR(totals.at(1), totals.at(0), 0.5 * kBytesPerSecond);
 }
 
 // A gateway can learn an outcome before an owner that has restarted or has just taken over.

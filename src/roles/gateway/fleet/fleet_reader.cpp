@@ -8,6 +8,7 @@
 namespace obt {
 namespace {
 
+constexpr Duration kFollowerTimeout = 2s;  // That reply needs no worker thread.
 constexpr std::size_t kMaximumRecentNodeCount = 4096;
 constexpr std::size_t kMinimumRemotePageSize = 64;
 constexpr std::size_t kMaximumRemotePageSize = 2048;
@@ -74,6 +75,31 @@ FleetReader::Assignments FleetReader::assign_nodes(bool excludes_self) const {
   return assignments;
 }
 
+// A gateway's knowledge only grows, so an owner that has all of it when it replies omits nothing that any
+// gateway in contact knew when the query began.
+void FleetReader::collect_assignments(NodeId only_node, const std::function<void(Assignments)>& callback,
+                                      int attempt_count) {
+  if (peers_.get_open_gateways().empty()) return callback(assign_nodes(/*excludes_self=*/false));
+  std::map<NodeId, FollowedNodeQuery> queries;
+  for (auto& [gateway, assignment] : assign_nodes(/*excludes_self=*/false))
+    queries[gateway] = {std::move(assignment), only_node};
+  const auto handle_results = [=, this](Results<FollowedNodeQuery> results) {
+    Assignments assignments = assign_nodes(/*excludes_self=*/false);
+    const bool is_unchanged =
+        std::ranges::equal(assignments, queries, [](const auto& left, const auto& right) {
+          return left.first == right.first && left.second.nodes == right.second.assignment.nodes;
+        });
+    if (attempt_count > 1 && (!is_unchanged || has_contact_change(results)))
+      return collect_assignments(only_node, callback, attempt_count - 1);
+    for (auto& [gateway, result] : results) {
+      for (FollowedNode& node : result.reply.nodes)
+        assignments[peers_.select_gateway(node.node)].followed_nodes.push_back(std::move(node));
+    }
+    callback(std::move(assignments));
+  };
+  send_requests<FollowedNodeQuery>(queries, handle_results, kFollowerTimeout);
+}
+
 // The other gateway may have mounted the store elsewhere, and may have yet to read the last command, or an
 // outcome that this gateway has already reported.
 void FleetReader::localize_status(TransferStatus& status) const {
@@ -106,14 +132,18 @@ void FleetReader::find_transfers(const TransferLookup& lookup, const Callback<Tr
   }
   if (node == kNoNode) return search_all_gateways(lookup, callback);
   const NodeId owner = peers_.select_gateway(node);
-  send_requests<TransferLookup>(
-      {{context_.self, lookup}, {owner, lookup}}, [=, this](Results<TransferLookup> results) {
-        // After a timeout, a second request would wait as long.
-        if (const auto& result = results.at(owner);
-            result.reply.transfers.empty() && result.failure != RpcFailure::kTimeout)
-          return search_all_gateways(lookup, callback);
-        callback(merge_lookups(std::move(results)));
-      });
+  std::map<NodeId, TransferLookup> lookups{{context_.self, lookup}};
+  // The standby may have logged the outcome while the owner was paused or cut off.
+  for (const NodeId follower : peers_.list_other_followers(node)) {
+    if (peers_.is_open(follower)) lookups[follower] = lookup;
+  }
+  send_requests<TransferLookup>(lookups, [=, this](Results<TransferLookup> results) {
+    // After a timeout, a second request would wait as long.
+    if (const auto& result = results.at(owner);
+        result.reply.transfers.empty() && result.failure != RpcFailure::kTimeout)
+      return search_all_gateways(lookup, callback);
+    callback(merge_lookups(std::move(results)));
+  });
 }
 
 void FleetReader::search_all_gateways(const TransferLookup& lookup,
@@ -164,21 +194,26 @@ void FleetReader::list_statuses(const CatalogQuery& query, ListingKind kind,
   start_listing({query, kind, callback});
 }
 
-void FleetReader::start_listing(Listing listing) {
+void FleetReader::start_listing(const Listing& listing) {
+  const auto node = std::ranges::find(context_.cluster.nodes, listing.query.node_name, &NodeConfig::name);
+  const NodeId only_node =
+      node != context_.cluster.nodes.end() && node->role == Role::kOrbital ? node->id : kNoNode;
+  if (listing.kind == ListingKind::kFiles)
+    return assign_pages(listing, only_node, assign_nodes(/*excludes_self=*/true));
+  collect_assignments(only_node, std::bind_front(&FleetReader::assign_pages, this, listing, only_node));
+}
+
+void FleetReader::assign_pages(Listing listing, NodeId only_node, Assignments assignments) {
   const CatalogQuery& query = listing.query;
-  Assignments assignments = assign_nodes(/*excludes_self=*/listing.kind == ListingKind::kFiles);
   if (assignments.empty()) return listing.callback({{.is_catching_up = true}});
-  const auto named_node = std::ranges::find(context_.cluster.nodes, query.node_name, &NodeConfig::name);
-  const bool is_for_one_node =
-      named_node != context_.cluster.nodes.end() && named_node->role == Role::kOrbital;
   if (listing.kind == ListingKind::kTransfers) {
     listing.page.warning = explain_silent_owners(
         context_, peers_,
-        is_for_one_node ? std::vector{named_node->id} : context_.cluster.list_nodes(Role::kOrbital));
+        only_node != kNoNode ? std::vector{only_node} : context_.cluster.list_nodes(Role::kOrbital));
   }
   std::erase_if(assignments, [&](const auto& item) {
-    return is_for_one_node ? std::ranges::count(item.second.nodes, named_node->id) == 0
-                           : item.second.nodes.empty() && !item.second.is_requester;
+    return only_node != kNoNode ? std::ranges::count(item.second.nodes, only_node) == 0
+                                : item.second.nodes.empty() && !item.second.is_requester;
   });
   for (auto& [gateway, assignment] : assignments) {
     StatusPageQuery& request = listing.next_queries[gateway] = {
@@ -251,6 +286,7 @@ void FleetReader::collect_overview(const Callback<FleetOverview>& callback) {
           if (result.error && gateway == context_.self) return callback({{}, result.error});
           if (result.error && peers_.can_publish(gateway))
             append_warning(overview.warning, explain_omission(context_.get_name(gateway), *result.error));
+          append_warning(overview.warning, result.reply.warning);
           convert_summary_times(result.reply, start_time, context_.get_wall_time());
           overview.is_catching_up |= result.reply.is_catching_up;
           merge_transfer_digest(overview.transfers, std::move(result.reply.transfers));

@@ -40,23 +40,31 @@ class FleetReader {
   template <typename Request>
   void query_all_gateways(const Request& request, const std::function<void(Results<Request>)>& callback,
                           int attempt_count = kAttemptCount) {
-    std::map<NodeId, Request> requests;
-    for (auto& [gateway, assignment] : assign_nodes(/*excludes_self=*/false))
-      requests.try_emplace(gateway, request).first->second.assignment = std::move(assignment);
-    send_requests<Request>(requests, [=, this](Results<Request> results) {
-      if (attempt_count > 1 && has_contact_change(results))
-        return query_all_gateways(request, callback, attempt_count - 1);
-      callback(std::move(results));
-    });
+    const auto send_assignments = [=, this](Assignments assignments) {
+      std::map<NodeId, Request> requests;
+      for (auto& [gateway, assignment] : assignments)
+        requests.try_emplace(gateway, request).first->second.assignment = std::move(assignment);
+      send_requests<Request>(requests, [=, this](Results<Request> results) {
+        if (attempt_count > 1 && has_contact_change(results))
+          return query_all_gateways(request, callback, attempt_count - 1);
+        callback(std::move(results));
+      });
+    };
+    if constexpr (std::is_same_v<Request, OverviewQuery> || std::is_same_v<Request, PendingPushQuery>) {
+      collect_assignments(kNoNode, send_assignments);
+    } else {
+      send_assignments(assign_nodes(/*excludes_self=*/false));
+    }
   }
 
   template <typename Request>
   void send_requests(const std::map<NodeId, Request>& requests,
-                     const std::function<void(Results<Request>)>& callback) {
+                     const std::function<void(Results<Request>)>& callback,
+                     Duration timeout = kReplyTimeout) {
     if (requests.empty()) return callback({});
     const auto results = std::make_shared<Results<Request>>();
     for (const auto& item : requests) {
-      rpc_.send_request<Request>(item.first, item.second, kReplyTimeout,
+      rpc_.send_request<Request>(item.first, item.second, timeout,
                                  [=, gateway = item.first, count = requests.size()](auto result) {
                                    results->emplace(gateway, std::move(result));
                                    if (results->size() == count) callback(std::move(*results));
@@ -84,9 +92,13 @@ class FleetReader {
   }
 
   Assignments assign_nodes(bool excludes_self) const;
+  // Like assign_nodes(), with the followed_nodes of only_node, or of all nodes if that is kNoNode.
+  void collect_assignments(NodeId only_node, const std::function<void(Assignments)>& callback,
+                           int attempt_count = kAttemptCount);
   void search_all_gateways(const TransferLookup& lookup, const Callback<TransferSearch>& callback);
   RpcResult<TransferSearch> merge_lookups(Results<TransferLookup> results);
-  void start_listing(Listing listing);
+  void start_listing(const Listing& listing);
+  void assign_pages(Listing listing, NodeId only_node, Assignments assignments);
   void request_pages(const std::shared_ptr<Listing>& listing);
   void add_page(Listing& listing, NodeId gateway, RpcResult<StatusPage> result);
   void retain_outcome(TransferStatus& status);

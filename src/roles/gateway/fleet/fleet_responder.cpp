@@ -3,11 +3,15 @@
 #include <ranges>
 #include <unordered_set>
 
+#include "archive/status/status_text.h"
 #include "base/config/text_values.h"
 #include "roles/common/command_checks.h"
 
 namespace obt {
 namespace {
+
+constexpr std::size_t kMaximumUnloggedIdCount = 256;  // For each node.
+constexpr std::size_t kMaximumNamedNodeCount = 3;
 
 // A store that has stopped answering can occupy all threads of WorkLane::kRequest.
 WorkLane select_query_lane(bool needs_store) { return needs_store ? WorkLane::kRequest : WorkLane::kRead; }
@@ -18,6 +22,57 @@ bool FleetResponder::is_catching_up(const NodeAssignment& assignment) const {
   return !assignment.nodes.empty() &&
          (publication_.is_catching_up() ||
           !std::ranges::all_of(assignment.nodes, std::bind_front(&PullSource::has_history, &pulls_)));
+}
+
+std::vector<TransferId> FleetResponder::list_unlogged_ids(NodeId orbital_node) const {
+  std::vector<TransferId> ids;
+  // A standby usually has only pulls with tickets, and may have very many.
+  if (ledger_.count_entries(orbital_node) <= pulls_.count_tickets(orbital_node)) return ids;
+  const std::vector<CustodyEntry*> entries = ledger_.list_entries(orbital_node);
+  for (const CustodyEntry* entry : std::views::reverse(entries)) {
+    if (entry->manifest && !pulls_.find_ticket(*entry) && !catalog_.has_final_status(entry->id))
+      ids.push_back(entry->id);
+    if (ids.size() == kMaximumUnloggedIdCount) break;
+  }
+  return ids;
+}
+
+void FleetResponder::handle_follower_query(const FollowedNodeQuery& request,
+                                           const ReplyHandler<FollowedNodeQuery>& send_reply) {
+  std::set<NodeId> nodes;
+  for (const std::vector<NodeId>& list : {pulls_.list_loaded_nodes(), ledger_.list_orbital_nodes()})
+    nodes.insert(list.begin(), list.end());
+  for (const NodeId node : request.assignment.nodes) nodes.erase(node);
+  FollowedNodeQuery::Reply reply;
+  for (const NodeId node : nodes) {
+    if (!context_.is_orbital(node) || (request.only_node != kNoNode && node != request.only_node)) continue;
+    FollowedNode followed{.node = node, .unlogged_ids = list_unlogged_ids(node)};
+    for (LogEnd& log : logs_.list_log_ends({&node, 1})) {
+      if (log.end.position.next_index > 0) followed.log_ends.push_back(std::move(log.end));
+    }
+    if (!followed.log_ends.empty() || !followed.unlogged_ids.empty())
+      reply.nodes.push_back(std::move(followed));
+  }
+  send_reply({std::move(reply)});
+}
+
+std::string FleetResponder::check_followed_nodes(const NodeAssignment& assignment) {
+  std::set<NodeId> outdated_nodes;
+  for (const auto& [node, log_ends, unlogged_ids] : assignment.followed_nodes) {
+    if (!context_.is_orbital(node)) continue;
+    for (const Receipt& end : log_ends) {
+      if (!logs_.require_log_end({node, end})) outdated_nodes.insert(node);
+    }
+    if (std::ranges::any_of(unlogged_ids, [this](const TransferId& id) { return !catalog_.find_status(id); }))
+      outdated_nodes.insert(node);
+  }
+  if (outdated_nodes.empty()) return "";
+  return fmt::format(
+      "{} lacks newer transfers or states of {}, which another archive node knows",
+      context_.get_name(context_.self),
+      outdated_nodes.size() > kMaximumNamedNodeCount
+          ? fmt::format("{} orbital nodes", outdated_nodes.size())
+          : format_node_names(context_, std::vector(outdated_nodes.begin(), outdated_nodes.end())));
 }
 
 NodeNameFilter FleetResponder::create_filter(const NodeAssignment& assignment,
@@ -105,15 +160,16 @@ void FleetResponder::handle_page_query(const StatusPageQuery& request,
   std::erase_if(data_sets, [&](const NamedDataSet& data_set) { return !may_match_query(data_set, query); });
   const std::optional<ArchiveObstacle>& obstacle = archive_monitor_.get_obstacle();
   const auto read_page = [this, query, data_sets, is_behind = is_catching_up(request.assignment),
+                          warning = check_followed_nodes(request.assignment),
                           store_error = obstacle ? obstacle->message : ""] {
-    StatusPage page{{catalog_.list_statuses(query)}, "", is_behind};
+    StatusPage page{{catalog_.list_statuses(query)}, warning, is_behind};
     if (data_sets.empty()) return page;
     try {
       if (!store_error.empty()) throw Error(ErrorCode::kUnavailable, "{}", store_error);
       add_waiting_pulls(data_sets, pulls_.get_shard_lists(), query, page);
     } catch (const Error& error) {
-      page.warning =
-          fmt::format("the pulls of data sets that have no ticket yet are not listed: {}", error.what());
+      page.warning += fmt::format("{}the pulls of data sets that have no ticket yet are not listed: {}",
+                                  warning.empty() ? "" : "; ", error.what());
     }
     return page;
   };
@@ -124,8 +180,10 @@ void FleetResponder::handle_page_query(const StatusPageQuery& request,
 void FleetResponder::handle_overview_query(const OverviewQuery& request,
                                            const ReplyHandler<OverviewQuery>& send_reply) {
   const NodeAssignment& assignment = request.assignment;
-  const auto overview = std::make_shared<FleetOverview>(
-      FleetOverview{.time = context_.get_wall_time(), .is_catching_up = is_catching_up(assignment)});
+  const auto overview =
+      std::make_shared<FleetOverview>(FleetOverview{.time = context_.get_wall_time(),
+                                                    .warning = check_followed_nodes(assignment),
+                                                    .is_catching_up = is_catching_up(assignment)});
   if (!assignment.is_requester) {  // Its snapshot has them.
     overview->summaries = sources_.list_summaries();
     std::erase_if(overview->summaries,
@@ -150,7 +208,8 @@ void FleetResponder::handle_overview_query(const OverviewQuery& request,
 void FleetResponder::handle_pending_query(const PendingPushQuery& request,
                                           const ReplyHandler<PendingPushQuery>& send_reply) {
   const std::set<NodeId> nodes(request.assignment.nodes.begin(), request.assignment.nodes.end());
-  PendingPushQuery::Reply reply{.is_catching_up = !nodes.empty() && publication_.is_catching_up()};
+  PendingPushQuery::Reply reply{.is_catching_up = (!nodes.empty() && publication_.is_catching_up()) ||
+                                                  !check_followed_nodes(request.assignment).empty()};
   for (const NodeSummary& summary : sources_.list_summaries()) {
     if (!nodes.contains(summary.node)) continue;
     reply.reports.push_back({summary.node, context_.get_wall_time() - summary.update_time,

@@ -16,7 +16,8 @@ enum class GatewayMethod {
   kPullEvents,
   kGroundRequests,
   kPendingPushes,
-  kMaximum = kPendingPushes
+  kFollowedNodes,
+  kMaximum = kFollowedNodes
 };
 
 struct EncodedError {

@@ -1,7 +1,8 @@
 // What a gateway asks the others about their orbital nodes. See journal/gateway-partition.md.
 //
 // The requester divides the nodes by its own view of their owners, so the replies neither overlap nor omit a
-// node while the gateways disagree.
+// node while the gateways disagree. It first collects what the other gateways know about each node, so an
+// owner that is behind them can say so.
 #pragma once
 
 #include "archive/files/published_files.h"
@@ -12,11 +13,34 @@
 
 namespace obt {
 
+// What a gateway knows about an orbital node whose owner, by the requester's view, is another gateway.
+struct FollowedNode {
+  NodeId node = kNoNode;
+  std::vector<Receipt> log_ends;
+  std::vector<TransferId> unlogged_ids;  // The newest pending transfers that no log has.
+
+  OBT_FIELDS(node, log_ends, unlogged_ids)
+};
+
 struct NodeAssignment {
   std::vector<NodeId> nodes;
-  bool is_requester = false;  // It also counts the transfers of names that no node has.
+  bool is_requester = false;                 // It also counts the transfers of names that no node has.
+  std::vector<FollowedNode> followed_nodes;  // From other gateways, about `nodes`.
 
-  OBT_FIELDS(nodes, is_requester)
+  OBT_FIELDS(nodes, is_requester, followed_nodes)
+};
+
+struct FollowedNodeQuery {
+  static constexpr GatewayMethod kMethod = GatewayMethod::kFollowedNodes;
+  struct Reply {
+    std::vector<FollowedNode> nodes;  // None of the assigned ones.
+
+    OBT_FIELDS(nodes)
+  };
+  NodeAssignment assignment;
+  NodeId only_node = kNoNode;
+
+  OBT_FIELDS(assignment, only_node)
 };
 
 struct FoundTransfer {

@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMaximumForwardedCount = 1024;
 constexpr int kForwardingAttemptCount = 3;
 constexpr Duration kForwardingTimeout = 3 * kStoreTimeout;
+constexpr Duration kKeyedForwardingTimeout = 2min;  // A new owner first reads the node's whole pull log.
 
 }  // namespace
 
@@ -69,7 +70,10 @@ void RequestForwarder::forward_requests(const StreamKey& key, NodeId owner) {
                              request.data_set ? std::optional(request.data_set->data_set) : std::nullopt,
                              request.may_be_logged, request.submission.has_batch_failed != nullptr});
   }
-  rpc_.send_request<ForwardedRequestList>(owner, list, kForwardingTimeout,
+  const bool has_key = std::ranges::any_of(list.requests, [](const ForwardedRequest& request) {
+    return !request.submission.idempotency_key.empty();
+  });
+  rpc_.send_request<ForwardedRequestList>(owner, list, has_key ? kKeyedForwardingTimeout : kForwardingTimeout,
                                           std::bind_front(&RequestForwarder::handle_reply, this, key));
 }
 

@@ -64,6 +64,10 @@ class GroundRequests {
   bool apply_ticket(const IssuedTicket& ticket);  // Of the log. Returns whether it accepts a request.
   bool apply_data_set(const DataSet& data_set);   // Likewise.
   void record_store_result(const std::optional<Error>& error);
+  // Requests with keys wait for the records before the log's snapshot, so reading those is progress too.
+  void record_history_progress() {
+    if (!last_error_) progress_time_ = loop_.get_time();
+  }
 
  private:
   struct Request : GroundRequest {

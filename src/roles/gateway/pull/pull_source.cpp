@@ -444,6 +444,15 @@ std::string PullSource::get_log_key(NodeId orbital_node) const {
                                  : format_log_key(Direction::kPull, context_.get_name(orbital_node));
 }
 
+std::uint64_t PullSource::get_log_end(NodeId orbital_node) const {
+  return is_loaded(orbital_node) ? nodes_.at(orbital_node).issuer.get_follower().get_position().next_index
+                                 : 0;
+}
+
+std::size_t PullSource::count_tickets(NodeId orbital_node) const {
+  return is_loaded(orbital_node) ? nodes_.at(orbital_node).issuer.get_book().count_tickets() : 0;
+}
+
 std::map<std::string, LogPosition> PullSource::get_log_positions(bool is_owned_only) const {
   std::map<std::string, LogPosition> positions;
   for (const auto& [orbital_node, node] : nodes_) {

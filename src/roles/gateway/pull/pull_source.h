@@ -67,6 +67,9 @@ class PullSource final : private TicketListener {
   bool has_read_log(NodeId orbital_node) const;
   bool has_history(NodeId orbital_node) const;  // Also the records that its snapshot replaces.
   std::string get_log_key(NodeId orbital_node) const;
+  std::uint64_t get_log_end(NodeId orbital_node) const;  // The index of the next record to apply.
+  std::size_t count_tickets(NodeId orbital_node) const;
+  std::optional<Ticket> find_ticket(const CustodyEntry& entry) const;
   // Of the next record to apply, by the key of each log that has been read.
   std::map<std::string, LogPosition> get_log_positions(bool is_owned_only = false) const;
   // False while unread records may hold outcomes or abandonments of the known tickets.
@@ -116,7 +119,6 @@ class PullSource final : private TicketListener {
   void confirm_offers(NodeId orbital_node, const PullOfferList& list);
   bool can_remove_obstacle(const CustodyEntry& entry, const StalledPull& pull) const;
   std::optional<PullOffer> describe_offer(const CustodyEntry& entry) const;
-  std::optional<Ticket> find_ticket(const CustodyEntry& entry) const;
   std::optional<Reason> find_history_wait(NodeId orbital_node, const std::string& stream) const;
 
   NodeContext& context_;

@@ -547,6 +547,7 @@ void TicketIssuer::handle_history_progress(const std::optional<Error>& error) {
          .remedy = "Restore this archive node's access to the store."});
   }
   context_.problems.clear_problem(kPullLogUnavailable, subject);
+  ground_requests_.record_history_progress();
   if (has_history() || !history_reader_->is_complete()) return;
   snapshot_index_ = 0;
   store_position();
