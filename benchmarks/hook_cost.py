@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares how long the Python hook and `obt push` hold a job, for the same two-rank DCP checkpoint.
+"""Compares how long the Python hook and `obt push` hold a job, for the same two-rank checkpoint.
 
 It needs the packages of packaging/frameworks.txt, and five times the checkpoint's size on disk.
 """
@@ -15,13 +15,13 @@ from pathlib import Path
 
 from node_processes import OBT, REPOSITORY
 
-# The directories that the job saves to, whether its node runs, and whether it trains between two saves until
-# the outbox has no link to the first. The last save is measured.
+# The writer, the paths that it saves to without an interval, and whether the node runs. The last save counts.
 CASES = {
-    "new name": (["step-1"], True, True),
-    "reused name": (["last", "last"], True, True),
-    "reused name, node down": (["last", "last"], False, True),
-    "the same, no interval": (["last", "last"], False, False),
+    "dcp_new_name": ("dcp", ["step-1", "step-2"], True),
+    "dcp_reused_name": ("dcp", ["last", "last"], True),
+    "dcp_node_down": ("dcp", ["last", "last"], False),
+    "lightning_node_down": ("lightning", ["last", "last"], False),
+    "torch_save_node_down": ("torch", ["last", "last"], False),
 }
 
 
@@ -30,20 +30,20 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--size-bytes", type=int, default=4_000_000_000)
     parser.add_argument("--case", choices=CASES, action="append", help="default: all")
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--data-directory", type=Path, default=REPOSITORY / "build")
     parser.add_argument("--python", type=Path, default=REPOSITORY / ".cache/tools/frameworks/bin/python")
     return parser.parse_args()
 
 
-def measure_case(arguments: argparse.Namespace, case: str, directory: str) -> tuple[float, float, float]:
-    """Returns the seconds in the hook, between the saves, and of `obt push` to a node without a contact."""
-    paths, is_node_running, has_interval = CASES[case]
+def measure_case(arguments: argparse.Namespace, case: str, directory: str) -> tuple[float, float]:
+    """Returns the seconds in the hook, and of `obt push` to a node without a contact."""
+    writer, paths, is_node_running = CASES[case]
     environment = os.environ | {
         "OBT_BINARY": str(OBT),
         "OBT_CLUSTER": f"{directory}/fleet/cluster.toml",
         "OBT_NODE": "sat-01",
         "PYTHONPATH": str(REPOSITORY / "python"),
         "GLOO_SOCKET_IFNAME": "lo",
-        "HAS_INTERVAL": str(int(has_interval)),
     }
 
     def run_command(*command: object) -> subprocess.CompletedProcess[str]:
@@ -67,10 +67,10 @@ def measure_case(arguments: argparse.Namespace, case: str, directory: str) -> tu
             torchrun = [arguments.python, "-m", "torch.distributed.run", "--nproc-per-node=2"]
             launcher = ["--master-addr=127.0.0.1", "-m", "obt", "--stream=hook", "--timeout=0"]
             script = Path(__file__).resolve().with_name("hook_cost_job.py")
-            job = run_command(*torchrun, *launcher, script, arguments.size_bytes, *paths)
+            job = run_command(*torchrun, *launcher, script, arguments.size_bytes, writer, *paths)
         finally:
             node.kill()
-    match = re.search(r"hook_s=(\S+) interval_s=(\S+)", job.stdout)
+    match = re.search(r"hook_s=(\S+)", job.stdout)
     if not match or (is_node_running and job.returncode != 0):
         raise RuntimeError(f"the job exited with status {job.returncode}:\n{job.stderr}")
 
@@ -79,7 +79,7 @@ def measure_case(arguments: argparse.Namespace, case: str, directory: str) -> tu
         try:
             start_time = time.monotonic()
             run_command(OBT, "push", paths[-1], "--stream=push").check_returncode()
-            return float(match[1]), float(match[2]), time.monotonic() - start_time
+            return float(match[1]), time.monotonic() - start_time
         finally:
             node.kill()
 
@@ -88,11 +88,10 @@ def main() -> None:
     arguments = parse_arguments()
     for _ in range(arguments.runs):
         for case in arguments.case or CASES:
-            with tempfile.TemporaryDirectory(dir=REPOSITORY / "build") as directory:
-                hook_s, interval_s, push_s = measure_case(arguments, case, directory)
+            with tempfile.TemporaryDirectory(dir=arguments.data_directory) as directory:
+                hook_s, push_s = measure_case(arguments, case, directory)
             print(
-                f"{case:24} hook {hook_s:6.3f} s   push {push_s:6.2f} s   {hook_s / push_s:6.1%}"
-                f"   interval {interval_s:5.1f} s",
+                f"{case:24} hook {hook_s:6.3f} s   push {push_s:6.2f} s   {hook_s / push_s:6.1%}",
                 flush=True,
             )
 

@@ -1,15 +1,16 @@
-"""The two-rank job of hook_cost.py. Prints how long the DCP hook holds the last save of each case."""
+"""The two-rank job of hook_cost.py. Prints how long the hooks hold the last save."""
 # mypy: ignore-errors
 
 import os
 import sys
 import time
 
+import obt
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from obt import saves
-from obt.deferred_saves import DeferredSave
+from lightning.fabric import Fabric
+from obt import late_files, saves
 from obt.hooks import dcp as hook
 
 hook_times_s = []
@@ -27,27 +28,36 @@ def add_timer(owner, name):
     setattr(owner, name, run_timed)
 
 
-add_timer(hook, "begin_part")
-add_timer(DeferredSave, "end_part")
-add_timer(DeferredSave, "handle_optimizer_step")
-size_bytes, *paths = sys.argv[1:]
-dist.init_process_group("gloo")
+def save_state(path):
+    if writer == "dcp":
+        dcp.save(state, checkpoint_id=path)
+    elif writer == "lightning":
+        fabric.save(path, state)
+    else:
+        with obt.checkpoint(path):
+            os.makedirs(path, exist_ok=True)
+            torch.save(state, f"{path}/{dist.get_rank()}.pt")
+            dist.barrier()  # Otherwise the wait for the slower rank would count.
+
+
+for name in "_admit_save", "_end_save":
+    add_timer(hook, name)
+for name in "begin", "finish":
+    add_timer(saves.Save, name)
+add_timer(late_files, "check_last_commit")
+size_bytes, writer, *paths = sys.argv[1:]
+fabric = Fabric(accelerator="cpu", devices=2, strategy="ddp")
+fabric.launch()
 optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))])
-element_count = int(size_bytes) // dist.get_world_size() // 16 // torch.bfloat16.itemsize
-state = {f"{dist.get_rank()}.{index}": torch.randn(element_count).bfloat16() for index in range(16)}
+writer_count = 1 if writer == "lightning" else dist.get_world_size()
+element_count = int(size_bytes) // writer_count // 16 // torch.bfloat16.itemsize
+tensor_count = 16 if dist.get_rank() < writer_count else 0
+state = {f"{dist.get_rank()}.{index}": torch.randn(element_count).bfloat16() for index in range(tensor_count)}
 for path in paths:
-    start_time = time.monotonic()
-    if saves.deferred_save:  # Any real interval outlasts the commit's checksum.
-        saves.deferred_save.wait_until_committed()
-        saves.wait_for_previous_save()
-    if os.environ["HAS_INTERVAL"] == "1" and os.path.exists(path):
-        while any(entry.stat().st_nlink > 1 for entry in os.scandir(path)):
-            time.sleep(0.1)
     dist.barrier()
-    interval_s = time.monotonic() - start_time
     hook_times_s.clear()
-    dcp.save(state, checkpoint_id=path)
+    save_state(path)
     optimizer.step()
 if dist.get_rank() == 0:
-    print(f"hook_s={sum(hook_times_s)} interval_s={interval_s}")
+    print(f"hook_s={sum(hook_times_s)}")
 dist.destroy_process_group()

@@ -37,7 +37,7 @@ What reading the frameworks changed:
 - My first rule refused only DCP saves without rank 0. With `no_dist=True` on every rank, rank 0 then committed its part before another rank failed. Now a
   DCP save needs all ranks, or `obt.checkpoint()`.
 
-## When a DCP checkpoint ends
+## When a DCP checkpoint ends (replaced)
 
 The first hook committed when `dcp.save()` returned. It missed the files that a job writes next, and archived `step-5/model` and `step-5/optimizer` as two checkpoints.
 
@@ -56,7 +56,7 @@ Two mistakes hung the tests. Only rank 0 has Lightning's asynchronous writer, so
 interrupted; that one I found by reading, like a third: the store shows no rank's death, so the next save waited for the previous commit until the
 process group's timeout. That wait now repeats a collective.
 
-## A kill before the deferred commit
+## A kill before the deferred commit (replaced)
 
 Deferring lost the checkpoint of a preemption handler that calls `dcp.save()` and then `os._exit()`, without a message.
 
@@ -74,7 +74,7 @@ The record is not synced, so a power loss can still lose it. The same comparison
 A launch's first checkpoint has nothing to compare with, and is only reported: a kill after its last save and a kill between two saves leave the same evidence. An earlier launch is no
 reference, since the script may have changed. The record of `async_save()` in a writer process is never complete, because the hook learns of its end only after the job does.
 
-## Files outside the save
+## Files outside the save (replaced)
 
 After ranks swapped disks, both disks committed a file that one rank writes just before the save, and each restored its own version. A disk now omits a file that is older than
 its launch if another disk's launch has written that name. Each disk compares only with its own clock. If no rank rewrites the file in a launch, both versions are still committed.
@@ -85,6 +85,33 @@ the whole job's, and including them would change every such job's archived layou
 
 `restore()` before the process group can still give disks different steps, which the first save refuses. Ranks have no channel then: Lightning has not even started the others, and a refusal
 would break its jobs. A comparison in the store at `init_process_group()` would fail earlier, but `torchrun` can keep that store across restarts, so a stale key could fail a correct job. It was not built.
+
+## A DCP save is its commit
+
+The three sections above describe a design that is gone. It inferred a checkpoint's parts and its end from optimizer steps, state keys and the previous checkpoint's
+names, and left three known issues: late files were omitted with only a message, a killed first save was lost, and files beside the directory were taken or not by its name.
+
+| Option | Verdict |
+|---|---|
+| Defer, and fail on every doubt | A kill after a launch's first save still loses it: nothing tells it from a kill between two parts. |
+| Commit at once, and again if files follow | The incomplete step is `latest` between the two, at every checkpoint, and `prune` would delete the last whole one for it. |
+| Commit at once, and fail a job that continues the checkpoint | Chosen. Such a job fails at its first checkpoint, and needs `with obt.checkpoint(path):`. |
+
+The first two were rejected by reading. The cost is real: a job that writes a file after `dcp.save()`, or saves two parts, ran unchanged before. Its one incomplete step stays in the
+archive, and the error names it. A kill between the save and the late file leaves the same step as on the job's own disk.
+
+The commit now runs inside `_save_state_dict()`, in whichever thread or process DCP calls it, on that call's process group. That removed the commit thread, the ranks' protocol
+through the key-value store, the pending records with their shell, and the restore markers. The writer process reports the committed listing in a file: a listing that the caller took in a future's
+callback could already include a late file, because waiters wake before callbacks run.
+
+A job may rewrite `last/scheduler.pt` for its next save to `last`, and that looks like a late change of the previous one. It is allowed for a file that this launch had written before the previous
+save too. A job that writes it after its saves fails at the first, where the file is new or of an earlier launch.
+
+A file that no rank has written in this launch is hashed, if another disk or the restored checkpoint may have it too, and two versions fail the save. Refusing every such file would stop
+jobs that write a configuration once, and jobs whose killed save left a temporary file. Omitting directories that only another disk had written also omitted new files in them, so the rule is now by exact name.
+
+`restore()` before the process group now creates a temporary one from the `env://` variables. `torchrun` can keep its store across restarts, and its restart count differs between hosts, so the ranks
+agree on a new key prefix by a handshake. Lightning's own launcher and SLURM set no `RANK`; there each satellite still restores alone, and the first save compares the results.
 
 ## Reused names: link, and copy only before an overwrite
 
@@ -138,5 +165,5 @@ those threads. With that handler, the first script aborted in 0 of 136 runs, aga
 
 ## Not tested
 
-conda-forge has DeepSpeed only as a CUDA build for PyTorch 2.3, so it has no hook. Nothing here ran on a GPU or with NCCL. Trainer's own FSDP mode was not run;
+conda-forge has DeepSpeed only as a CUDA build for PyTorch 2.3, and its dependency `hjson-py` could not be resolved here, so it has no hook. Nothing here ran on a GPU or with NCCL. Trainer's own FSDP mode was not run;
 its test nests a DCP save in the same method.

@@ -49,6 +49,7 @@ def start_commit(
     method: Literal["link", "copy"] | None = None,
     is_weights_only: bool = False,
     members: Sequence[str] = (),
+    names_late_files: bool = True,
 ) -> None:
     """Returns once the job may delete `path`. With method=None, `obt commit` chooses by the name."""
     global _running_commit, _last_checkpoint
@@ -70,11 +71,12 @@ def start_commit(
         wait_for_commit()
         if group_rank and not is_weights_only:
             label, rank = group_rank.label, group_rank.rank if group_rank.rank_count > 1 else None
-            _last_checkpoint = LocalCheckpoint(label, path, files, rank, commit_id, bool(members))
-            # A deferred save can end after a later obt.commit().
+            checkpoint = LocalCheckpoint(label, path, files, rank, commit_id, bool(members))
+            _last_checkpoint = checkpoint if names_late_files else None
+            # A save ends after that of a signal handler which has interrupted it.
             newest = read_newest_checkpoint()
             if not newest or newest.label.run_id != label.run_id or newest.label < label:
-                write_newest_checkpoint(_last_checkpoint)
+                write_newest_checkpoint(checkpoint)
         # The new session keeps a signal to the job's process group from ending the commit.
         process = subprocess.Popen(
             command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, start_new_session=True
@@ -91,18 +93,28 @@ def start_commit(
 
 def wait_for_commit() -> None:
     """Waits for this process's last commit. A failure is in the status log, and ends no training."""
-    global _running_commit, _last_checkpoint
+    global _running_commit
     with _lock:
         if _running_commit:
             _running_commit.wait()
-        if _last_checkpoint and not _last_checkpoint.has_other_files:
-            path = _last_checkpoint.path
-            if late_names := sorted(list_files(path).keys() - _last_checkpoint.files.keys()):
-                print_message(
-                    f"the archive lacks {', '.join(late_names)}, which the job added to {path} after its "
-                    "commit; to include them, write the whole checkpoint inside `with obt.checkpoint(path):`"
-                )
-        _running_commit = _last_checkpoint = None
+        _running_commit = None
+        report_last_checkpoint()
+
+
+def report_last_checkpoint() -> None:
+    global _last_checkpoint
+    checkpoint, _last_checkpoint = _last_checkpoint, None
+    report_late_files(checkpoint)
+
+
+def report_late_files(checkpoint: LocalCheckpoint | None) -> None:
+    if not checkpoint or not checkpoint.commit_id or checkpoint.has_other_files:
+        return
+    if late_names := sorted(list_files(checkpoint.path).keys() - checkpoint.files.keys()):
+        print_message(
+            f"the archive lacks {', '.join(late_names)}, which the job added to {checkpoint.path} after its "
+            "commit; to include them, write the whole checkpoint inside `with obt.checkpoint(path):`"
+        )
 
 
 def log_failed_commit(error: Exception) -> None:

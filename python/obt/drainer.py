@@ -5,23 +5,16 @@ import ctypes
 import os
 import shlex
 import subprocess
-import sys
 import threading
 
 from .client import print_message
-from .history import read_commit_statuses
-from .pending_commits import RECORD_PREFIX, finish_pending_commits
+from .committer import report_late_files
+from .history import read_commit_statuses, read_newest_checkpoint
 from .ranks import get_global_rank, has_job_crashed
 from .saves import wait_for_previous_save
 from .settings import get_settings
 
 _RESTART_DELAY_S = 5
-# Waits in the background for the end of standard input, and finishes the job's pending commits before it
-# closes standard output. $1 is Python, and $2 the prefix of the records' paths.
-_FINISH_SCRIPT = """exec 3<&0; (
-read -r _ <&3; set -- "$1" "$2"*
-[ ! -e "$2" ] || "$1" -P -c 'import obt.pending_commits as module; module.finish_after_job()'
-) &"""
 
 
 class Drainer:
@@ -30,16 +23,8 @@ class Drainer:
     def __init__(self) -> None:
         self._is_rank_zero = get_global_rank() == 0
         self._earlier_commit_ids = read_commit_statuses().keys()
-        record_prefix = get_settings().get_state_path(RECORD_PREFIX)
-        shell = subprocess.Popen(
-            ["/bin/sh", "-c", _FINISH_SCRIPT, "sh", sys.executable, record_prefix],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            start_new_session=True,
-        )
-        shell.wait()
-        assert shell.stdin is not None
-        self._pipe, self._read_end = shell.stdin, shell.stdout
+        self._read_end, write_end = os.pipe()
+        self._pipe = os.fdopen(write_end, "wb")
         self._is_job_finished = threading.Event()
         self._status = 1
         self._thread = threading.Thread(target=self._run_program, name="obt-drainer", daemon=True)
@@ -50,7 +35,7 @@ class Drainer:
         # Exit handlers run in reverse order and after all threads are joined, so this follows every save.
         atexit.register(self._finish_job)
         self._thread.start()
-        finish_pending_commits(print_message)
+        report_late_files(read_newest_checkpoint())  # A kill may have preceded the last launch's check.
 
     def _run_program(self) -> None:
         settings = get_settings()
@@ -86,10 +71,10 @@ class Drainer:
             command = shlex.join(settings.build_drain_command(once=True))
             print_message(f"{settings.outbox} is not drained; the next launch continues, or run: {command}")
         if failure_count or self._status != 0:
-            _set_exit_status(max(self._status, 1))
+            set_exit_status(max(self._status, 1))
 
 
-def _set_exit_status(status: int) -> None:
+def set_exit_status(status: int) -> None:
     """Python ignores SystemExit in an exit handler, and os._exit() would not flush the job's open files."""
     libc = ctypes.CDLL(None)
     libc["__cxa_atexit"](libc["_exit"], ctypes.c_void_p(status), None)

@@ -2,7 +2,9 @@
 
 import contextlib
 import filecmp
+import functools
 import glob
+import hashlib
 import itertools
 import os
 import shutil
@@ -13,9 +15,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 from .client import ObtError, StrPath
-
-# An empty file with this prefix and a directory's name makes restore() return that directory of a checkpoint.
-RESTORE_MARKER_PREFIX = ".obt-restore-"
 
 
 class FileVersion(NamedTuple):
@@ -89,29 +88,16 @@ def _list_prefixes(name: str) -> list[str]:
     return list(itertools.accumulate(name.split("/"), "{}/{}".format))
 
 
-def select_own_paths(
-    present_names: Collection[str],
-    own_names: Iterable[str],
-    written_names: Iterable[str],
-    outdated_names: set[str],
-) -> set[str] | None:
-    """Returns paths that cover present_names, except the files and directories that only other disks wrote.
-
-    own_names are this disk's part of written_names. outdated_names are omitted too.
-    Returns None if no present file has to be omitted.
-    """
-    foreign_paths = {prefix for name in written_names for prefix in _list_prefixes(name)}
-    foreign_paths.difference_update(*map(_list_prefixes, own_names))
-    stale_names = {name for name in present_names if not foreign_paths.isdisjoint(_list_prefixes(name))}
-    stale_names |= outdated_names.intersection(present_names)
-    if not stale_names:
-        return None
-    stale_paths = {prefix for name in stale_names for prefix in _list_prefixes(name)}
-    return {
-        next(prefix for prefix in _list_prefixes(name) if prefix not in stale_paths)
-        for name in present_names
-        if name not in stale_names
-    }
+def select_covering_paths(names: Collection[str], omitted_names: set[str]) -> list[str]:
+    """Returns the fewest paths that cover all of `names` except omitted_names."""
+    split_paths = {prefix for name in omitted_names for prefix in _list_prefixes(name)}
+    return sorted(
+        {
+            next(prefix for prefix in _list_prefixes(name) if prefix not in split_paths)
+            for name in names
+            if name not in omitted_names
+        }
+    )
 
 
 def find_written_files(before: Listing, after: Listing) -> Listing:
@@ -133,10 +119,11 @@ def list_open_output_files() -> set[Path]:
     return paths
 
 
-def delete_restore_markers(path: Path) -> None:
-    """A checkpoint that is all of `path` must not have the marker of an earlier one."""
-    for marker_path in path.glob(f"{RESTORE_MARKER_PREFIX}*"):
-        marker_path.unlink()
+@functools.cache
+def hash_file(path: Path, version: FileVersion) -> str:
+    """`version` is only the key of the cache."""
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
 
 
 def detach_files(path: Path, names: Iterable[str]) -> None:

@@ -13,8 +13,9 @@ import uuid
 from pathlib import Path
 
 from .client import EXIT_USAGE, ObtError, find_program, format_options, print_message
-from .drainer import Drainer
+from .drainer import Drainer, set_exit_status
 from .hooks import install_hooks
+from .late_files import check_all_commits
 from .ranks import get_global_rank, wait_for_gloo_threads
 from .resume import NEW_JOB, OUTBOX
 from .settings import Settings, get_settings
@@ -158,3 +159,9 @@ def initialize_job_process() -> None:
     atexit.register(wait_for_gloo_threads)
     if get_settings().drainer_process_id == os.getpid():
         Drainer().start()
+    atexit.register(_check_commits_at_exit)
+
+
+def _check_commits_at_exit() -> None:
+    if not check_all_commits():
+        set_exit_status(1)

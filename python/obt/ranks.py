@@ -1,13 +1,14 @@
 """Synchronizes the ranks that take part in a save."""
 
 import contextlib
+import functools
+import importlib
 import os
-import pickle
 import sys
 import threading
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent import futures
 from pathlib import Path
 from typing import Any, TypeVar
@@ -17,8 +18,7 @@ from .client import ObtError
 Value = TypeVar("Value")
 
 _GLOO_TIMEOUT_S = 5
-_SAVED_ATTRIBUTE = "_obt_precedes_save"
-_MAXIMUM_POLL_INTERVAL_S = 0.05
+_STORE_POLL_INTERVAL_S = 0.05
 _STEP_POLL_INTERVAL_S = 0.5
 
 
@@ -39,17 +39,54 @@ def get_world_size() -> int:
 
 
 def has_job_crashed() -> bool:
-    """Whether an uncaught exception has ended the main thread, and no save has followed that exception."""
-    error = getattr(sys, "last_value", None)
+    """For an exit handler: whether an uncaught exception has ended the job."""
+    return hasattr(sys, "last_value")
+
+
+def can_create_process_group() -> bool:
+    """Whether the environment describes a job on several hosts, which has yet to create its process group."""
     return (
-        error is not None and not hasattr(error, _SAVED_ATTRIBUTE) and not threading.main_thread().is_alive()
+        get_distributed() is None
+        and {"RANK", "MASTER_ADDR", "MASTER_PORT"} <= os.environ.keys()
+        and get_world_size() > int(os.environ.get("LOCAL_WORLD_SIZE") or 1)
     )
 
 
-def mark_handled_exception() -> None:
-    """A save in an `except` or `finally` block is not interrupted by the exception that the block handles."""
-    if error := sys.exception():
-        vars(error)[_SAVED_ATTRIBUTE] = True
+@contextlib.contextmanager
+def join_temporary_process_group() -> Iterator[None]:
+    distributed: Any = importlib.import_module("torch.distributed")
+    store, rank, rank_count = _connect_to_store()
+    store = distributed.PrefixStore(_agree_on_prefix(store, rank, rank_count), store)
+    distributed.init_process_group("gloo", store=store, rank=rank, world_size=rank_count)
+    try:
+        yield
+        distributed.barrier()
+    finally:
+        distributed.destroy_process_group()
+
+
+@functools.cache
+def _connect_to_store() -> Any:
+    """The cache keeps rank 0's server running, and the job's init_process_group() shares it."""
+    return next(sys.modules["torch.distributed"].rendezvous("env://"))
+
+
+def _agree_on_prefix(store: Any, rank: int, rank_count: int) -> str:
+    """torchrun may keep its store across restarts, so rank 0 answers each rank under a key that is new."""
+    prefix = f"obt/{uuid.uuid4().hex}"
+    if rank != 0:
+        store.set(f"obt/reply_key/{rank}", prefix)
+        prefix = store.get(prefix).decode()
+        store.add(f"{prefix}/count", 1)
+        return prefix
+    end_time = time.monotonic() + store.timeout.total_seconds()
+    while (count := store.add(f"{prefix}/count", 0) + 1) < rank_count:
+        if time.monotonic() > end_time:
+            raise ObtError(f"only {count} of the job's {rank_count} ranks have called obt.restore()")
+        for reply_key in store.multi_get([f"obt/reply_key/{other}" for other in range(1, rank_count)]):
+            store.set(reply_key.decode(), prefix)
+        time.sleep(_STORE_POLL_INTERVAL_S)
+    return prefix
 
 
 def _is_gloo_thread_runnable() -> bool:
@@ -110,9 +147,6 @@ class Ranks:
                 raise result
         return results
 
-    def close(self) -> None:
-        """Every rank calls this after its last step."""
-
 
 class PollingRanks(Ranks):
     """Repeats a collective while a step runs, so a step may exceed its timeout, and a dead rank fails it."""
@@ -130,62 +164,3 @@ class PollingRanks(Ranks):
         while not all(self.gather_values(bool(futures.wait([outcome], _STEP_POLL_INTERVAL_S).done))):
             pass
         return super().run_step(outcome.result)
-
-
-class StoreRanks(Ranks):
-    """All ranks, through the key-value store of torch.distributed.
-
-    Except for broadcast_value(), it works beside the job's collectives, and after destroy_process_group().
-    """
-
-    @staticmethod
-    def create(ranks: Ranks) -> Ranks:
-        """Runs one collective on `ranks`, which must be all ranks of the job or only this process."""
-        if ranks.get_count() == 1:
-            return Ranks(is_distributed=False)
-        return StoreRanks(f"obt/{ranks.gather_values(uuid.uuid4().hex)[0]}")
-
-    def __init__(self, prefix: str) -> None:
-        super().__init__(is_distributed=True)
-        self._store = get_distributed().distributed_c10d._get_default_store()
-        self._prefix = prefix
-        self._timeout_s = self._store.timeout.total_seconds()
-        self._rank, self._count = get_global_rank(), get_world_size()
-        self._round_count = 0
-        self._has_failed = False
-
-    def get_count(self) -> int:
-        return self._count
-
-    def gather_values(self, value: Value) -> list[Value]:
-        self._round_count += 1
-        key = f"{self._prefix}/{self._round_count}"
-        self._has_failed = True
-        self._store.set(f"{key}/{self._rank}", pickle.dumps(value))
-        self._store.add(key, 1)
-        self._wait_for_all_ranks(key)
-        values = self._store.multi_get([f"{key}/{rank}" for rank in range(self._count)])
-        self._has_failed = False
-        return list(map(pickle.loads, values))
-
-    def close(self) -> None:
-        """The store may end with rank 0, so that rank leaves last."""
-        if self._has_failed:
-            return
-        self._store.add(self._prefix, 1)
-        if self._rank != 0:
-            return
-        self._wait_for_all_ranks(self._prefix)
-        for index in range(1, self._round_count + 1):
-            for suffix in "", *(f"/{rank}" for rank in range(self._count)):
-                self._store.delete_key(f"{self._prefix}/{index}{suffix}")
-        self._store.delete_key(self._prefix)
-
-    def _wait_for_all_ranks(self, counter_key: str) -> None:
-        """It polls, because a blocking call would hold the connection that the job's own calls need."""
-        start_time = time.monotonic()
-        while (count := self._store.add(counter_key, 0)) < self._count:
-            elapsed_s = time.monotonic() - start_time
-            if elapsed_s > self._timeout_s or has_job_crashed():
-                raise ObtError(f"{self._count - count} of the job's {self._count} ranks have not finished it")
-            time.sleep(min(0.001 + elapsed_s / 4, _MAXIMUM_POLL_INTERVAL_S))

@@ -1,5 +1,6 @@
 """Finds the checkpoint from which a job resumes."""
 
+import contextlib
 import fcntl
 import os
 import shutil
@@ -9,7 +10,7 @@ from pathlib import Path
 from . import saves
 from .client import ObtError, print_message
 from .disks import read_rank_state, split_by_disk
-from .files import RESTORE_MARKER_PREFIX, Part, link_parts, list_files
+from .files import Part, link_parts, list_files
 from .history import (
     LocalCheckpoint,
     StepLabel,
@@ -20,8 +21,13 @@ from .history import (
     write_newest_checkpoint,
 )
 from .part_exchange import broadcast_part
-from .pending_commits import finish_pending_commits
-from .ranks import PollingRanks, Ranks, get_global_rank
+from .ranks import (
+    PollingRanks,
+    Ranks,
+    can_create_process_group,
+    get_global_rank,
+    join_temporary_process_group,
+)
 from .restore_pulls import ArchivedStep, RestorePulls
 from .settings import get_settings
 
@@ -31,33 +37,29 @@ OUTBOX = "outbox"
 
 # What precedes the first step of a group that the archive does not have.
 _INITIAL_LABEL = StepLabel(attempt=-1, step=0, run_id="", history_id="")
+# Lightning starts a host's other ranks after the first has restored. They inherit its RANK and its result.
+_PARENT_RESULT = os.environ.get(saves.RESTORED_PATH_VARIABLE)
 
 
 def restore() -> str | None:
     """Returns the path of the job's newest complete checkpoint, or None if it has none. All ranks call this.
 
     It asks the archive, pulls what no disk has, and waits for as many contacts as that takes. Ranks agree
-    through torch.distributed if it is initialized, and otherwise only those that share an outbox do.
+    through torch.distributed if it is initialized or the environment describes it, and otherwise only those
+    that share an outbox do.
     """
-    job_ranks = Ranks(is_distributed=True)
-    saves.finish_deferred_save(job_ranks)
+    settings = get_settings()
     saves.wait_for_previous_save()
-    finish_pending_commits(print_message)
-    if job_ranks.get_count() > 1:
-        newest = _Restore(PollingRanks(is_distributed=True)).select_checkpoint()
-    else:
-        newest = _select_checkpoint_once()
-    saves.restored_step = newest.label.format_path(get_settings().stream) if newest else str(None)
-    path = _get_saved_path(newest) if newest else None
+    if can_create_process_group() and _PARENT_RESULT is not None:
+        return _PARENT_RESULT or None
+    with join_temporary_process_group() if can_create_process_group() else contextlib.nullcontext():
+        ranks = PollingRanks(is_distributed=True)
+        newest = _Restore(ranks).select_checkpoint() if ranks.get_count() > 1 else _select_checkpoint_once()
+    path = str(newest.path) if newest else None
+    os.environ[saves.RESTORED_STEP_VARIABLE] = newest.label.format_path(settings.stream) if newest else "None"
+    os.environ[saves.RESTORED_PATH_VARIABLE] = path or ""
     print_message(f"resuming from {path}" if path else "there is no checkpoint to resume from")
-    return str(path) if path else None
-
-
-def _get_saved_path(checkpoint: LocalCheckpoint) -> Path:
-    for name in checkpoint.files:
-        if name.startswith(RESTORE_MARKER_PREFIX):
-            return checkpoint.path / name.removeprefix(RESTORE_MARKER_PREFIX)
-    return checkpoint.path
+    return path
 
 
 def _select_checkpoint_once() -> LocalCheckpoint | None:

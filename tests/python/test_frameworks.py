@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from job_support import FRAMEWORK_PYTHON, JOBS, hash_files, requires_frameworks
-from lab_support import REPOSITORY, find_free_port, wait_until
+from lab_support import REPOSITORY, find_free_port
 
 pytestmark = requires_frameworks
 
@@ -120,10 +120,11 @@ def test_dcp_commits_each_step_once(fleet, variant):
 def test_part_of_a_checkpoint_is_never_committed(fleet):
     output = fleet.start_ranks("partial_saves_job.py").wait(expected_status=1)
 
-    for name in "step-1", "step-2":
-        assert re.search(f"{name} is not committed: .*__1_0.distcp to a disk", output), output
-    for rank in 0, 1:
-        assert re.search(f"ERROR separate_disks_nested rank={rank}: .*__1_0.distcp to a disk", output), output
+    for case in "synchronous", "asynchronous", "nested":
+        for rank in 0, 1:
+            assert re.search(f"ERROR separate_disks_{case} rank={rank}: .*__1_0.distcp to a disk", output), (
+                output
+            )
     assert len(re.findall("ERROR (one_rank|subgroup) .* saved by 1 of the job's 2 ranks", output)) == 4
     assert fleet.list_archived_names() == ["step-5", "step-6.ckpt", "step-7"]
     files = hash_files(fleet.list_archive()[0])
@@ -131,40 +132,51 @@ def test_part_of_a_checkpoint_is_never_committed(fleet):
     assert {"rank1.txt", "model/.metadata", "loader1/.metadata"} <= files.keys()
 
 
-def test_checkpoint_has_its_late_files_and_all_of_its_dcp_directories(fleet):
-    output = fleet.start_ranks("checkpoint_parts_job.py").wait()
+def test_dcp_save_commits_its_directory_and_fails_a_job_that_continues_it(fleet):
+    output = fleet.start_ranks("checkpoint_parts_job.py").wait(expected_status=1)
+    fleet.drain_outbox()  # torchrun ends the draining rank when the other has failed.
 
-    assert output.count("save them into one directory") == 2
-    late_names, dcp_names = {"late0", "late1"}, {".metadata", "__0_0.distcp", "__1_0.distcp"}
-    assert [(path.name, {child.name for child in path.iterdir()}) for path in fleet.list_archive()] == [
-        ("step-1", dcp_names | late_names),
-        ("step-2", {"model", "ema"} | late_names),
-        ("out", {"model-step3", "optimizer-step3"}),
-        *[("last", {"model", "optimizer"} | late_names)] * 2,
-        ("step-6", dcp_names),
+    errors = re.findall(r"ERROR (\S+) rank=0: groups/run/\d+@\w+ \S+ is incomplete: (.*?);", output)
+    late_file_error = "the job wrote late after the DCP save that committed it"
+    directory = fleet.get_job_directory()
+    assert errors == [
+        ("optimizer_step", late_file_error),
+        ("renamed", late_file_error),
+        ("same_directory", f"{directory}/out/step-4/ema is a second DCP save of that step"),
+        ("other_keys", f"{directory}/parts/optimizer is a second DCP save of that step"),
+        ("next_save", late_file_error),
+        ("overwritten", late_file_error),
+    ], output
+    assert len(re.findall(r"ERROR \S+ rank=1", output)) == len(errors)
+    assert re.search("out/step-1. is incomplete: the job wrote evaluation", output), output
+    dcp_names = {".metadata", "__0_0.distcp", "__1_0.distcp"}
+    paths = fleet.list_archive()
+    assert [(path.name, {child.name for child in path.iterdir()}) for path in paths] == [
+        ("step-1", dcp_names | {"early"}),
         ("best", dcp_names),
-        ("step-9", dcp_names | late_names),
+        ("step-2", dcp_names),
+        ("step-3.tmp", dcp_names),
+        ("step-4", {"early", "model"}),
+        ("model", dcp_names),
+        *[("last", dcp_names | {"early"})] * 2,
+        ("last", dcp_names | {"early", "late"}),
     ]
-    assert hash_files(fleet.list_archive()[1]) == hash_files(fleet.get_job_directory() / "out/step-2")
+    assert [(path / "early").read_text() for path in paths[-3:-1]] == ["1", "2"]
 
 
-def test_dcp_save_that_a_signal_handler_or_an_exception_interrupts_is_not_committed(fleet):
+def test_dcp_save_from_which_a_signal_handler_exits_is_not_committed(fleet):
     source = """
         import signal, torch, torch.distributed.checkpoint as dcp
         state = {"weights": torch.ones(1)}
         class InterruptedWriter(dcp.FileSystemWriter):
             def finish(self, *arguments, **options):
                 signal.raise_signal(signal.SIGTERM)
-                super().finish(*arguments, **options)
-        signal.signal(signal.SIGTERM, lambda *_: dcp.save(state, checkpoint_id="on-signal"))
+        signal.signal(signal.SIGTERM, lambda *_: (dcp.save(state, checkpoint_id="on-signal"), sys.exit(0)))
         dcp.save(state, storage_writer=InterruptedWriter("step-1"))
-        for step in 3, 4:
-            dcp.save(state, checkpoint_id=f"step-{step}")
-        raise OSError("cannot write step-4/extra.pt")
     """
     output = fleet.start_script(source, python=FRAMEWORK_PYTHON).wait(expected_status=1)
-    assert "step-1 is not committed" in output and "step-4 is not committed" in output
-    assert fleet.list_archived_names() == ["on-signal", "step-3"]
+    assert "step-1 is not committed" in output
+    assert fleet.list_archived_names() == ["on-signal"]
 
 
 @pytest.mark.parametrize(("ending", "expected_status"), [("sys.exit(143)", 143), ("raise", 1)])
@@ -184,103 +196,113 @@ def test_dcp_save_after_sigterm_is_committed(fleet, ending, expected_status):
     assert fleet.list_archived_names() == ["step-1"]
 
 
-# Defines save(), which writes parts of a step with one DCP call each.
-SAVE_PARTS = """
+DCP_PRELUDE = """
         import torch, torch.distributed.checkpoint as dcp
-        def save(step, names=("model", "optimizer"), function=dcp.save):
-            for name in names:
-                result = function({name: torch.ones(1)}, checkpoint_id=f"step-{step}/{name}")
-            return result
+        state = {"weights": torch.ones(1)}
 """
 
 
 @pytest.mark.parametrize(
-    ("ending", "expected_status", "expected_name"),
+    "save",
     [
-        ("save(2, function=dcp.async_save).result(); os._exit(0)", 0, "step-2"),
-        ("save(2); os.rename('step-2', 'last'); os.killpg(0, 9)", -9, "last"),
+        "dcp.save(state, checkpoint_id='step-1')",
+        "dcp.async_save(state, checkpoint_id='step-1').result()",
+        "torch.distributed.init_process_group('gloo', rank=0, world_size=1); "
+        "dcp.async_save(state, checkpoint_id='step-1', "
+        "async_checkpointer_type=dcp.state_dict_saver.AsyncCheckpointerType.PROCESS).result()",
     ],
+    ids=["synchronous", "thread", "process"],
 )
-def test_dcp_checkpoint_is_archived_after_a_kill(fleet, ending, expected_status, expected_name):
-    job = fleet.start_script(f"{SAVE_PARTS}        save(1); {ending}", python=FRAMEWORK_PYTHON)
-    job.wait(expected_status)
-    wait_until(lambda: fleet.list_archived_names() == ["step-1", expected_name])
-    assert hash_files(fleet.list_archive()[1]) == hash_files(job.directory / expected_name)
-    assert "not committed" not in fleet.start_script("").wait()
-    assert len(fleet.list_archive()) == 2
-
-
-def test_next_launch_commits_a_dcp_checkpoint_if_no_process_has_survived(fleet):
-    """The job hides the record from the process that outlives it."""
-    source = """
-        save(1); save(2)
-        (record,) = pathlib.Path(".obt/sat-01/run/.job").glob("pending-*")
-        record.rename("record"); os._exit(0)
+def test_first_dcp_save_is_archived_after_a_kill(fleet, save):
+    source = f"""
+        if __name__ == "__main__":
+            {save}
+            os.rename("step-1", "expected"); os.killpg(0, 9)
     """
-    job = fleet.start_script(SAVE_PARTS + source, python=FRAMEWORK_PYTHON)
-    job.wait()
-    assert "resuming from" in fleet.start_script("obt.restore()").wait()
-    (job.directory / "record").rename(job.directory / ".obt/sat-01/run/.job/pending-1")
-    assert re.search("resuming from .*/step-2", fleet.start_script("obt.restore()").wait())
-    assert fleet.list_archived_names() == ["step-1", "step-2"]
+    job = fleet.start_script(DCP_PRELUDE + source, python=FRAMEWORK_PYTHON)
+    job.wait(expected_status=-9)
+    fleet.drain_outbox()
+    assert list(map(hash_files, fleet.list_archive())) == [hash_files(job.directory / "expected")]
 
 
-@pytest.mark.parametrize(
-    ("source", "expected_names"),
-    [
-        ("save(2); os._exit(0)", []),
-        ("save(1); save(2, ['model']); os._exit(0)", ["step-1"]),
-        ("save(1); save(2, ['model']); sys.exit(0)", ["step-1"]),
-        ("save(1); open('step-1/extra', 'w').close(); save(2); os._exit(0)", ["step-1"]),
-        ("save(1); save(2); open('step-2/extra', 'w'); os._exit(0)", ["step-1"]),
-    ],
-    ids=["first", "missing_part", "missing_part_at_exit", "missing_file", "unfinished_file"],
-)
-def test_dcp_checkpoint_that_may_be_partial_is_reported(fleet, source, expected_names):
-    job = fleet.start_script(f"{SAVE_PARTS}        {source}", python=FRAMEWORK_PYTHON)
-    job.wait()
-    wait_until(lambda: "step-2 is not committed" in job.read_output())
-    assert ("step-2 is not committed" in fleet.start_script("").wait()) == ("os._exit" in source)
-    assert "not committed" not in fleet.start_script("").wait()
-    assert fleet.list_archived_names() == expected_names
-
-
-def test_file_beside_a_single_dcp_directory_is_archived_and_restored(fleet):
+def test_optimizer_step_and_own_files_during_an_asynchronous_save_to_a_reused_name(fleet):
     source = """
-        import torch, torch.distributed.checkpoint as dcp
+        import threading
+        has_written, may_finish = threading.Semaphore(0), threading.Semaphore(0)
+        class PausingWriter(dcp.FileSystemWriter):
+            def finish(self, *arguments, **options):
+                has_written.release()
+                may_finish.acquire()
+                super().finish(*arguments, **options)
+        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))])
         for step in "12":
-            dcp.save({"weights": torch.ones(1)}, checkpoint_id="last/model")
-            pathlib.Path("last/scheduler").write_text(step)
+            future = dcp.async_save(state, storage_writer=PausingWriter("last"))
+            has_written.acquire()
+            try:
+                pathlib.Path("last/step").write_text(step)
+                optimizer.step()
+            finally:
+                may_finish.release()
+            future.result()
+            assert os.stat("last/step").st_nlink == 1
     """
-    assert "the archive lacks" not in fleet.start_script(source, python=FRAMEWORK_PYTHON).wait()
-    assert [(path / "scheduler").read_text() for path in fleet.list_archive()] == ["1", "2"]
-    source = """
-        path = pathlib.Path(obt.restore())
-        print("RESTORED", (path / ".metadata").exists(), (path.parent / "scheduler").read_text())
-    """
-    for node in "sat-01", "sat-02":
-        assert "RESTORED True 2" in fleet.start_script(source, node=node).wait()
-    source = "with obt.checkpoint('last'): pathlib.Path('last/scheduler').write_text('3')\nobt.restore()"
-    assert re.search("resuming from .*/last$", fleet.start_script(source).wait(), re.MULTILINE)
+    fleet.start_script(DCP_PRELUDE + source, python=FRAMEWORK_PYTHON).wait()
+    assert [(path / "step").read_text() for path in fleet.list_archive()] == ["1", "2"]
 
 
-def test_file_beside_a_numbered_dcp_directory_is_named_once(fleet):
+def test_next_launch_names_a_late_file_of_a_killed_job(fleet):
+    source = "        dcp.save(state, checkpoint_id='step-1'); open('step-1/late', 'w'); os._exit(0)"
+    fleet.start_script(DCP_PRELUDE + source, python=FRAMEWORK_PYTHON).wait()
+    assert "the archive lacks late" in fleet.start_script("").wait()
+
+
+def test_renamed_dcp_checkpoint_is_restored_in_place_and_a_file_beside_it_is_named_once(fleet):
     source = """
-        import torch, torch.distributed.checkpoint as dcp
         for step in 1, 2:
-            dcp.save({"weights": torch.ones(1)}, checkpoint_id=f"output/step-{step}")
-            torch.save(step, "output/scheduler.pt")
+            torch.save(step, "scheduler.pt")
+            dcp.save(state, checkpoint_id=f"step-{step}.tmp")
+            os.rename(f"step-{step}.tmp", f"step-{step}")
     """
-    output = fleet.start_script(source, python=FRAMEWORK_PYTHON).wait()
-    assert output.count("the archive lacks scheduler.pt") == 1
-    assert fleet.list_archived_names() == ["step-1", "step-2"]
+    job = fleet.start_script(DCP_PRELUDE + source, python=FRAMEWORK_PYTHON)
+    assert job.wait().count("the archive lacks scheduler.pt") == 1
+    assert f"resuming from {job.directory}/step-2\n" in fleet.start_script("obt.restore()").wait()
+
+
+def test_stock_writers_reuse_a_name_without_a_copy(fleet):
+    source = """
+        import lightning.fabric
+        fabric = lightning.fabric.Fabric(accelerator="cpu")
+        os.mkdir("last")
+        paths = "last/__0_0.distcp", "last.ckpt"
+        for step in 1, 2:
+            state["weights"] += 1
+            pathlib.Path("last/step").write_text(str(step))
+            dcp.save(state, checkpoint_id="last")
+            fabric.save("last.ckpt", state)
+            assert [os.stat(path).st_nlink for path in (*paths, "last/step")] == [2, 2, 1]
+            shutil.copytree("last", f"expected/{step}")
+            shutil.copy("last.ckpt", f"expected/{step}.ckpt")
+            def copy_small_file(source, destination):
+                assert source.name == ".metadata", source
+                return shutil.copy(source, destination)
+            obt.files.shutil = type("shutil", (), {"copy2": copy_small_file})
+        print("FINISHED")
+    """
+    with fleet.pause_node("sat-01"):
+        job = fleet.start_script(DCP_PRELUDE + source, python=FRAMEWORK_PYTHON)
+        job.wait_for_output("FINISHED")
+    job.wait()
+    expected_paths = sorted((job.directory / "expected").iterdir())
+    assert list(map(hash_files, fleet.list_archive())) == list(map(hash_files, expected_paths))
 
 
 def test_ranks_with_different_restores_commit_nothing(fleet):
     """The ranks have separate outboxes, and only that of rank 0 has a history."""
     source = """
         import torch.distributed as dist
+        address = os.environ.pop("MASTER_ADDR")  # Without it, the ranks cannot reach each other.
         obt.restore()
+        os.environ["MASTER_ADDR"] = address
         dist.init_process_group("gloo")
         with obt.checkpoint("step-2"):
             pathlib.Path("step-2").write_text("2")

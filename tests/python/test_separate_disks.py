@@ -122,7 +122,7 @@ def test_trainer_under_torchrun_resumes_after_its_satellites_change(fleet):
     assert run_trainer(["sat-03", "sat-01"]) == (expected_weights, "4")
 
 
-def test_next_save_fails_if_a_rank_dies_during_the_previous_commit(fleet, tmp_path):
+def test_save_fails_if_a_rank_dies_during_its_commit(fleet, tmp_path):
     script = tmp_path / "job.py"
     script.write_text(
         "import obt, os, time, torch, torch.distributed as dist, torch.distributed.checkpoint as dcp\n"
@@ -201,22 +201,70 @@ def test_ranks_that_are_killed_after_a_dcp_save_resume_from_it(fleet, tmp_path):
         assert re.search("resuming from .*/step-2$", rank.wait(), re.MULTILINE)
 
 
-def test_file_that_one_rank_writes_beside_a_dcp_directory_is_restored_on_all(fleet, tmp_path):
+def test_save_fails_if_a_file_that_its_launch_has_not_written_has_two_versions(fleet, tmp_path):
     script = tmp_path / "job.py"
     script.write_text(
-        "import obt, pathlib, sys, torch, torch.distributed as dist, torch.distributed.checkpoint as dcp\n"
+        "import obt, os, pathlib, sys, torch.distributed as dist\n"
         "dist.init_process_group('gloo')\n"
-        "state = {f'rank{dist.get_rank()}': torch.ones(1)}\n"
         "if path := obt.restore():\n"
-        "    dcp.load(state, checkpoint_id=path)\n"
-        "    print('RESTORED', pathlib.Path(path).with_name('extra').read_text())\n"
-        "dcp.save(state, checkpoint_id='last/model')\n"
-        "if dist.get_rank() == 1:\n"
-        "    pathlib.Path('last/extra').write_text(sys.argv[1])\n"
+        "    print('RESTORED', pathlib.Path(path, 'extra').read_text())\n"
+        "with obt.checkpoint('last'):\n"
+        "    os.makedirs('last', exist_ok=True)\n"
+        "    pathlib.Path(f'last/rank{dist.get_rank()}').write_text(sys.argv[1])\n"
+        "    if dist.get_rank() == 0 and sys.argv[1] != 'none':\n"
+        "        pathlib.Path('last/extra').write_text(sys.argv[1])\n"
     )
-    for index, nodes in enumerate([["sat-01", "sat-02"], ["sat-02", "sat-01"], ["sat-02", "sat-03"]]):
-        for rank in start_job(fleet, nodes, script, index):
-            assert (f"RESTORED {index - 1}" if index else "no checkpoint to resume") in rank.wait()
+    for nodes, version in (["sat-01", "sat-02"], "1"), (["sat-02", "sat-01"], "2"):
+        for rank in start_job(fleet, nodes, script, version):
+            rank.wait()
+    # In the second job, only the restored checkpoint has version 2.
+    for nodes in ["sat-02", "sat-01"], ["sat-03", "sat-01"]:
+        for rank in start_job(fleet, nodes, script, "none"):
+            output = rank.wait(expected_status=1)
+            assert "RESTORED 2" in output and "this launch has not written extra" in output
+    (fleet.get_job_directory("sat-01") / "last/extra").unlink()
+    for _ in range(2):
+        for rank in start_job(fleet, ["sat-02", "sat-01"], script, "none"):
+            assert "RESTORED 2" in rank.wait()
+
+
+@pytest.mark.parametrize("uses_torchrun", [False, True], ids=["environment", "torchrun"])
+def test_ranks_that_restore_before_their_process_group_agree_and_pull_each_rank_once(
+    fleet, tmp_path, uses_torchrun
+):
+    for rank in 0, 1:
+        (tmp_path / str(rank) / "step-1").mkdir(parents=True)
+        (tmp_path / str(rank) / "step-1" / f"rank{rank}").touch()
+        member = ("--group=run7", "--step=1", "--run-id=a", f"--rank={rank}", "--rank-count=2")
+        fleet.run_command(
+            "sat-03", "push", tmp_path / str(rank) / "step-1", "--stream=run7", *member, "--wait"
+        )
+    script = tmp_path / "job.py"
+    script.write_text(
+        "import obt, os, subprocess, sys\n"
+        "path = obt.restore()\n"
+        "assert obt.restore() == path\n"
+        "subprocess.check_call([sys.executable, '-c', f'import obt; assert obt.restore() == {path!r}'])\n"
+        "import torch.distributed as dist\n"
+        "dist.init_process_group('gloo')\n"
+        "with obt.checkpoint('step-2'):\n"
+        "    open('step-2', 'w').write(str(sorted(os.listdir(path))))\n"
+    )
+    nodes = ["sat-01", "sat-02"]
+    if uses_torchrun:
+        torchrun = [FRAMEWORK_PYTHON, "-m", "torch.distributed.run", "--nnodes=2", "--nproc-per-node=1"]
+        torchrun += ["--master-addr=127.0.0.1", "--local-addr=127.0.0.1", f"--master-port={find_free_port()}"]
+        launcher = ["-m", "obt", "--stream=run7", script]
+        ranks = [
+            fleet.start_program(*torchrun, f"--node-rank={rank}", *launcher, node=node)
+            for rank, node in enumerate(nodes)
+        ]
+    else:
+        ranks = start_job(fleet, nodes, script)
+    for rank in ranks:
+        rank.wait()
+        assert (rank.directory / "step-2").read_text() == "['rank0', 'rank1']"
+    assert [list_pulled_ranks(fleet, node) for node in nodes] == [[0], [1]]
 
 
 def test_tutorial_prints_what_it_shows(tmp_path):

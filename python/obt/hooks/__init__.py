@@ -10,12 +10,14 @@ from . import dcp, huggingface, lightning
 
 _PATCHES: dict[str, Callable[[Any], None]] = {
     "torch.distributed.checkpoint.state_dict_saver": dcp.patch_saver,
+    "torch.distributed.checkpoint.filesystem": dcp.patch_file_system,
     "torch.distributed.checkpoint._async_process_executor": dcp.patch_writer_process,
     "transformers.trainer": huggingface.patch_trainer,
     "transformers.trainer_jit_checkpoint": huggingface.patch_sigterm_checkpoint,
-    "lightning.fabric.fabric": lightning.patch_fabric,
-    "lightning_fabric.fabric": lightning.patch_fabric,
 }
+for _package in "lightning.fabric", "lightning_fabric":
+    _PATCHES[f"{_package}.fabric"] = lightning.patch_fabric
+    _PATCHES[f"{_package}.plugins.io.torch_io"] = lightning.patch_file_writer
 for _package in "lightning.pytorch", "pytorch_lightning":
     _PATCHES[f"{_package}.trainer.trainer"] = lightning.patch_trainer
     _PATCHES[f"{_package}.callbacks.model_checkpoint"] = lightning.patch_model_checkpoint

@@ -1,6 +1,7 @@
 """Lightning. Callbacks, signal handlers and the job itself all save through Trainer.save_checkpoint()."""
 
 import contextlib
+import os
 from concurrent.futures import Executor
 from pathlib import Path
 from typing import Any
@@ -33,6 +34,37 @@ def patch_fabric(module: Any) -> None:
     wrap_function(module, "Fabric.save", ["self", "path"], _save_fabric_state)
 
 
+def patch_file_writer(module: Any) -> None:
+    wrap_function(module, "TorchCheckpointIO.save_checkpoint", ["path"], _write_file)
+
+
+def _write_file(original: Original, arguments: Arguments) -> Any:
+    """Lightning moves a file from the temporary directory, which across file systems overwrites in place."""
+    path = Path(os.fspath(arguments["path"]).removeprefix("file://")).resolve()
+    if not path.is_file() or path.stat().st_nlink == 1:
+        return original()
+    temporary_path = path.with_name(f".{path.name}.tmp")
+    result = original(path=str(temporary_path))
+    temporary_path.replace(path)
+    return result
+
+
+class _FileSave(Save):
+    """A save that _write_file() writes."""
+
+    def is_replaced_by_writer(self, name: str) -> bool:
+        return name == "."
+
+
+def _uses_file_writer(strategy: Any) -> bool:
+    if strategy.save_checkpoint.__qualname__ != "Strategy.save_checkpoint":
+        return False
+    writer = strategy.checkpoint_io
+    if type(writer).__name__ == "AsyncCheckpointIO":
+        writer = writer.checkpoint_io
+    return type(writer).__name__ == "TorchCheckpointIO"
+
+
 def _save_last_checkpoint(original: Original, arguments: Arguments) -> Any:
     """save_last writes a step again that the callback may just have saved under its own name."""
     global _is_repeating_step
@@ -56,7 +88,10 @@ def _create_save(owner: Any, path: Any, is_weights_only: bool = False) -> Save |
     path = ranks.gather_values(path)[0]  # Each strategy uses the path of rank 0.
     should_commit = not _is_repeating_step and not Path(path).name.startswith(_TEMPORARY_PREFIXES)
     job_step = getattr(owner, "global_step", None)
-    return Save(path, ranks, job_step=job_step, is_weights_only=is_weights_only, should_commit=should_commit)
+    save_class = _FileSave if _uses_file_writer(owner.strategy) else Save
+    return save_class(
+        path, ranks, job_step=job_step, is_weights_only=is_weights_only, should_commit=should_commit
+    )
 
 
 def _save_checkpoint(original: Original, arguments: Arguments) -> Any:

@@ -2,6 +2,7 @@
 
 import functools
 import inspect
+import itertools
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -42,6 +43,14 @@ def wrap_function(module: Any, qualified_name: str, parameters: list[str], wrapp
         # Not bind(): a decorator may accept more positional arguments than the signature declares.
         values = {key: parameter.default for key, parameter in signature.parameters.items()}
         values |= dict(zip(signature.parameters, arguments, strict=False)) | keywords
-        return wrapper(lambda **changes: function(*arguments, **keywords | changes), values)
+
+        def call_original(**changes: Any) -> Any:
+            positional_names = itertools.chain(signature.parameters, itertools.repeat(""))
+            new_arguments = [
+                changes.pop(key, value) for value, key in zip(arguments, positional_names, strict=False)
+            ]
+            return function(*new_arguments, **keywords | changes)
+
+        return wrapper(call_original, values)
 
     setattr(functools.reduce(getattr, owner_names, module), name, call_wrapper)

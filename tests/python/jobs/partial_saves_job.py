@@ -28,8 +28,10 @@ def print_error(case):
 # The ranks share an outbox, but save to different directories.
 Path(f"disk{rank}").mkdir()
 with contextlib.chdir(f"disk{rank}"):
-    dcp.save(state, checkpoint_id="step-1")
-    dcp.async_save(state, checkpoint_id="step-2").result()
+    with print_error("separate_disks_synchronous"):
+        dcp.save(state, checkpoint_id="step-1")
+    with print_error("separate_disks_asynchronous"):
+        dcp.async_save(state, checkpoint_id="step-2").result()
     with print_error("separate_disks_nested"), obt.checkpoint("step-3"):
         dcp.save(state, checkpoint_id="step-3/model")
 with print_error("one_rank"):
