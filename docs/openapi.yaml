@@ -256,11 +256,11 @@ paths:
     parameters: *id_parameter
     get:
       summary: The members of a visible directory. A `Range` of its content, from `offset`, reads one.
-      parameters: [{name: name, in: query, schema: {type: string}, description: "Only this member, with its `span` if the directory has checksums."}]
+      parameters: [{name: name, in: query, schema: {type: string}, description: Only this member.}]
       responses:
         "200":
           description: >-
-            `members`, each with `name`, `is_directory`, `is_executable`, `size_bytes` and `offset`. The content from `span.begin` to
+            `members`, each with `name`, `is_directory`, `is_executable`, `size_bytes`, `offset`, and `span` if the directory has checksums. The content from `span.begin` to
             `span.end` is intact if it takes the CRC-64/XZ from `span.begin_crc64` to `span.end_crc64`.
         default: *error
   /v1/transfers/{id}/delete:

@@ -12,6 +12,7 @@ import fsspec  # type: ignore[import]
 
 from .client import Client, ObtError, StrPath, Transfer
 from .connection import ApiError, load_endpoint
+from .range_checksums import Span
 from .remote_file import ConnectionPool, Location, RemoteFile
 
 _DCP_MODULE = "torch.distributed.checkpoint._fsspec_filesystem"
@@ -165,12 +166,16 @@ class ObtFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
     def _get_content(self, file: Any) -> Directory | Location:
         api_path = f"/v1/transfers/{file['id']}"
         if not file["is_directory"]:
-            return Location(f"{api_path}/content", file["sha256"], 0, file["size_bytes"])
+            return Location(f"{api_path}/content", file["sha256"], 0, file["size_bytes"], file["sha256"])
         if file["id"] not in self._members:
             root = Directory({})
             for member in self._request_json(f"{api_path}/members")["members"]:
                 location = Location(
-                    f"{api_path}/content", file["sha256"], member["offset"], member["size_bytes"]
+                    f"{api_path}/content",
+                    file["sha256"],
+                    member["offset"],
+                    member["size_bytes"],
+                    _parse_span(member),
                 )
                 root.add_entry(member["name"], Directory({}) if member["is_directory"] else location)
             self._members[file["id"]] = root
@@ -217,7 +222,9 @@ class ObtFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             query = {"name": shard["object"]}
             root.add_entry(
                 shard["object"],
-                Location("/v1/shards/content", shard["sha256"], 0, shard["size_bytes"], query),
+                Location(
+                    "/v1/shards/content", shard["sha256"], 0, shard["size_bytes"], shard["sha256"], query
+                ),
             )
         return root.find_entry(names)
 
@@ -246,6 +253,13 @@ def _add_rank_comparison(reader_class: Any) -> None:
         return prepare_global_plan(reader, plans)
 
     reader_class.prepare_local_plan, reader_class.prepare_global_plan = add_url, compare_urls
+
+
+def _parse_span(member: Any) -> Span | None:
+    if not (span := member.get("span")):
+        return None
+    begin, end = span["begin"] - member["offset"], span["end"] - member["offset"]
+    return Span(begin, end, int(span["begin_crc64"], 16), int(span["end_crc64"], 16))
 
 
 def _describe_entry(names: list[str], entry: Directory | Location) -> dict[str, Any]:

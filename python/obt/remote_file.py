@@ -13,6 +13,7 @@ from typing import Any
 
 from .client import ObtError
 from .connection import ApiError, Connection, Endpoint
+from .range_checksums import RangeChecksums, Span
 
 _MINIMUM_EXTENT_BYTES = 128 * 1024
 _MAXIMUM_EXTENT_BYTES = 4 * 1024 * 1024
@@ -61,6 +62,7 @@ class Location:
     sha256: str
     offset: int
     size_bytes: int
+    checksum: Span | str | None  # A member of a directory of release 0.4.0 has none.
     query: dict[str, object] = field(default_factory=dict)
 
 
@@ -87,6 +89,7 @@ class RangeReader(io.RawIOBase):
         self._extents: collections.deque[_Extent] = collections.deque(maxlen=_CACHED_EXTENT_COUNT)  # By use.
         self._executor = concurrent.futures.ThreadPoolExecutor(_MAXIMUM_PART_COUNT)
         self._process_id = os.getpid()
+        self._checksums = self._create_checksums()  # None once the file is verified.
 
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
@@ -117,6 +120,7 @@ class RangeReader(io.RawIOBase):
             self._extents.clear()
             self._executor = concurrent.futures.ThreadPoolExecutor(_MAXIMUM_PART_COUNT)
             self._process_id = os.getpid()
+            self._checksums = self._checksums and self._create_checksums()
         if self._position != self._scan_end:
             self._scan_offset = self._position
         extent = self._find_extent(self._position)
@@ -126,12 +130,22 @@ class RangeReader(io.RawIOBase):
             extent = self._find_extent(self._position)
         if extent is None and len(view) >= _SMALL_READ_BYTES:
             self._read_parts(self._position, view)
+            if self._checksums:
+                self._checksums.add_used_range(self._position, view)
         else:
             cached = self._use_extent(extent or self._fetch_extent(len(view)))
             view = view[: len(cached)]
             view[:] = cached[: len(view)]
+        if self._checksums and self._checksums.is_nearly_complete():
+            if not self._checksums.verify_file(self._read_unrecorded_bytes):
+                raise ObtError(f"{self.name} is corrupt in the archive: its checksum differs")
+            self._checksums = None
         self._scan_end = self._position = self._position + len(view)
         return len(view)
+
+    def _create_checksums(self) -> RangeChecksums | None:
+        location = self._location
+        return RangeChecksums(location.size_bytes, location.checksum) if location.checksum else None
 
     def _find_extent(self, offset: int) -> _Extent | None:
         for extent in reversed(self._extents):
@@ -147,6 +161,8 @@ class RangeReader(io.RawIOBase):
             self._read_ahead(extent.end)
         content = extent.content.result()
         self._extents.append(extent)
+        if self._checksums:
+            self._checksums.add_used_range(extent.offset, content)
         return content[self._position - extent.offset :]
 
     def _read_ahead(self, offset: int) -> None:
@@ -194,6 +210,20 @@ class RangeReader(io.RawIOBase):
             )
 
     def _read_part(self, offset: int, view: memoryview) -> None:
+        self._receive_range(offset, view)
+        if checksums := self._checksums:
+            checksums.add_fetched_range(offset, view)
+
+    def _read_unrecorded_bytes(self, offset: int, end: int) -> memoryview:
+        """The range may extend beyond the file, to its tar headers."""
+        extent = self._find_extent(offset)
+        if extent and end <= extent.end:
+            return extent.content.result()[offset - extent.offset : end - extent.offset]
+        view = memoryview(bytearray(end - offset))
+        self._receive_range(offset, view)
+        return view
+
+    def _receive_range(self, offset: int, view: memoryview) -> None:
         """Continues at the same offset when the connection breaks."""
         location = self._location
         offset += location.offset

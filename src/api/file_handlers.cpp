@@ -285,27 +285,33 @@ HttpResponse list_members(const ApiCall& call) {
   if (!file.content->is_directory)
     throw Error(ErrorCode::kInvalidArgument, "{} is no directory, so it has no members", file.path);
   const std::shared_ptr<ObjectStore> store = call.node.open_file_store();
-  const auto describe_member = [](const std::string& name, const TarMember& member) {
+  const std::vector<MemberSpan> spans =
+      decode_member_spans(file.content->member_checksums, file.content->size_bytes);
+  const auto describe_member = [&](const std::string& name, const TarMember& member) {
     JsonWriter document;
     document.add_field("name", name);
     document.add_field("is_directory", member.is_directory);
     document.add_field("is_executable", member.is_executable);
     document.add_field("size_bytes", member.size_bytes);
     document.add_field("offset", member.offset);
+    const auto span = std::ranges::find_if(spans, [&](const MemberSpan& candidate) {
+      return candidate.range.begin < member.offset &&
+             member.offset + member.size_bytes <= candidate.range.end;
+    });
+    if (span != spans.end()) {
+      document.add_field("span", Json{{"begin", span->range.begin},
+                                      {"end", span->range.end},
+                                      {"begin_crc64", fmt::format("{:016x}", span->begin_crc)},
+                                      {"end_crc64", fmt::format("{:016x}", span->end_crc)}});
+    }
     return document;
   };
   std::vector<JsonWriter> members;
   if (const std::string name = get_parameter(call.query, "name"); name.empty()) {
     for (const auto& [path, member] : list_directory_members(*store, describe_object(file), *file.content))
       members.push_back(describe_member(path, member));
-  } else if (const auto located = find_directory_member(*store, describe_object(file), *file.content, name)) {
-    members.push_back(describe_member(name, located->member));
-    if (const std::optional<MemberSpan>& span = located->span) {
-      members.back().add_field("span", Json{{"begin", span->range.begin},
-                                            {"end", span->range.end},
-                                            {"begin_crc64", fmt::format("{:016x}", span->begin_crc)},
-                                            {"end_crc64", fmt::format("{:016x}", span->end_crc)}});
-    }
+  } else if (const auto member = find_directory_member(*store, describe_object(file), *file.content, name)) {
+    members.push_back(describe_member(name, *member));
   } else {
     throw Error(ErrorCode::kNotFound, "{} has no member '{}'; `obt ls {} --members` lists them", file.path,
                 name, call.id_text);

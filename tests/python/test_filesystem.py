@@ -59,6 +59,41 @@ def test_paths_list_and_read_like_a_directory_tree(fleet):
     run_on_ground(fleet, source)
 
 
+def test_reads_of_a_damaged_file_fail_in_any_order(fleet):
+    source = """
+        content = os.urandom(10_000_000)
+        push_files("step-1", {"large": content, "small": b"small"})
+        directory = pathlib.Path(obt.Client().run_command("ls", "sat-01/run/1")["files"][0]["path"])
+        file_path = obt.Client().wait(satellite.push("step-1/large", "file")["id"])["path"]
+        files = fsspec.filesystem("obt")
+
+        def read_blocks(url, offsets, size_bytes):
+            with files.open(url) as file:
+                return b"".join(file.read(size_bytes) for offset in offsets if file.seek(offset) == offset)
+
+        for url, path in ("sat-01/run/1/large", directory / "large"), ("sat-01/file/1", file_path):
+            patterns = [([0], len(content))]
+            for size_bytes in 70_001, 1_500_001:
+                offsets = range(0, len(content), size_bytes)
+                shuffled_offsets = random.Random(1).sample(offsets, len(offsets))
+                patterns += [(offsets, size_bytes), (shuffled_offsets, size_bytes)]
+            for offsets, size_bytes in patterns:
+                expected = b"".join(content[offset : offset + size_bytes] for offset in offsets)
+                assert read_blocks(url, offsets, size_bytes) == expected
+            damaged_content = bytearray(content)
+            damaged_content[5_000_000] ^= 1
+            pathlib.Path(path).write_bytes(damaged_content)
+            for offsets, size_bytes in patterns:
+                with unittest.TestCase().assertRaisesRegex(obt.ObtError, "is corrupt"):
+                    read_blocks(url, offsets, size_bytes)
+            assert read_blocks(url, [0], 100) == content[:100]
+        assert files.cat("sat-01/run/1/small") == b"small"
+        (directory / "small").write_bytes(b"smell")
+        assert_raises(obt.ObtError, files.cat, "sat-01/run/1/small")
+    """
+    run_on_ground(fleet, source)
+
+
 def test_latest_never_mixes_two_checkpoints(fleet):
     source = """
         def push_step(step):

@@ -39,8 +39,8 @@ TarMembers list_directory_members(ObjectStore& store, const ObjectDescriptor& de
 }
 
 // The archive of `obt push` is sorted, so a binary search finds the span. That of another program may not be.
-std::optional<LocatedMember> find_directory_member(ObjectStore& store, const ObjectDescriptor& descriptor,
-                                                   const Content& content, const std::string& name) {
+std::optional<TarMember> find_directory_member(ObjectStore& store, const ObjectDescriptor& descriptor,
+                                               const Content& content, const std::string& name) {
   const RangeReader read_range = store.open_range_reader(descriptor);
   const std::vector<MemberSpan> spans = decode_member_spans(content.member_checksums, content.size_bytes);
   TarMembers members;
@@ -56,12 +56,7 @@ std::optional<LocatedMember> find_directory_member(ObjectStore& store, const Obj
   }
   if (!members.contains(name)) members = list_directory_members(store, descriptor, content);
   if (!members.contains(name)) return std::nullopt;
-  LocatedMember located{members.at(name)};
-  const Range range{located.member.offset, located.member.offset + located.member.size_bytes};
-  for (const MemberSpan& span : spans) {
-    if (span.range.begin < range.begin && range.end <= span.range.end) located.span = span;
-  }
-  return located;
+  return members.at(name);
 }
 
 }  // namespace obt

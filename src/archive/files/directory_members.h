@@ -8,15 +8,10 @@
 
 namespace obt {
 
-struct LocatedMember {
-  TarMember member;
-  std::optional<MemberSpan> span;  // Without it, only the SHA-256 of the whole archive verifies the member.
-};
-
 // These block and throw Error. They verify no bytes.
 TarMembers list_directory_members(ObjectStore& store, const ObjectDescriptor& descriptor,
                                   const Content& content);
-std::optional<LocatedMember> find_directory_member(ObjectStore& store, const ObjectDescriptor& descriptor,
-                                                   const Content& content, const std::string& name);
+std::optional<TarMember> find_directory_member(ObjectStore& store, const ObjectDescriptor& descriptor,
+                                               const Content& content, const std::string& name);
 
 }  // namespace obt
