@@ -54,11 +54,25 @@ docs/benchmarks.md has the table, from one run at a load average of 120 on 32 co
   The first attempt read `is_deleted` from the catalog's memory, which never has it for a push.
 - `archive format` beside a restored primary made the newer, complete mirror incomplete. It now compares the logs first.
 
+## Wrong answers of the first design
+
+| Symptom | Cause | Fix, and what was rejected |
+|---|---|---|
+| `promote` accepted a replaced mirror | Only the cluster file had the mirror's location, and the operator had just edited it. | Each role record has the other store's location and profile, so `format` and `detach` reach the former mirror. Refusing `format` until a `detach` changes nothing: that `detach` reads the edited file too. |
+| The same after a move or a restore | A copy had no role, so it confirmed alone. | A copy gets its source's mirror. A gateway whose store predates the attachment detaches the mirror of its cluster file, unless that store is rolled back. |
+| The same if the mirror was unreachable | Nothing could write to it. | `promote` reads the primary for at most 5 s, and refuses if it has continued alone. If neither store could ever reach the other, no record can tell a detachment from the primary's loss. A lease cannot either. |
+| An unmirrored push was `failed` | It shared `is_missing` with lost files, and three places guessed which it was; one read the whole log. | Its reason code says so, and its reported state is `queued`. The owner creates a ledger entry, so the usual search for copies can fail it. |
+| A restore was refused as naming no push (seed 103000099) | The catalog's silence counted as proof while the log was closed. | `is_unknown_push()` first looks for the log's reopening. That also covers `accept`. |
+| A false `newest_file_vanished` (seed 99000068) | The gateway's disk was full, so only its memory had the amendment, and the check read the database. | It reads the memory too, and pauses until the catalog is compared with a new epoch. |
+| `rm` hung on a gateway that was not the owner | Only the owner copies a log, so only it saw the error. | A failing gateway says so each second, and the waiting one then tries the copy itself. Trying after a timeout would send every large file twice. A failure record in the primary fails when that is full too. |
+| No deletion freed a full mirror | Deletions wait for the pushes that lack the space. | On `kStorageExhausted` the deleted files go before their records. Their successors are unreleased, so they keep their other copies. |
+
 ## Not done
 
 - The simulator combines a mirror with no restore or expiry, and a promotion with no damage of the primary. A trial with
   expiry stalled in 37 of 160 histories: in those that were read, the mirror had records that the accepted primary lacked,
   so releases waited for an operator to promote it or to attach an empty one.
-- Gateways that kept their disks list a push as `failed` until it is published again.
+- An unmirrored push of which no copy remains becomes `failed` only on its satellite's owner, which lists `file_missing` for the fleet.
+- A restore of a group's rank does not wait for closed logs. Its members can be in any log, and one silent satellite would block every first launch.
 - `archive copy` keeps its own planning of deletions for a full or damaged destination (`file_copy.cpp`). A mirror needs
   none, because it stops at the first file that it cannot copy, and a backup must continue.

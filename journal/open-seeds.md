@@ -61,8 +61,6 @@ These are **open**, and have no test.
 
 | Seed | Rate | First violation | What is known |
 |---|---|---|---|
-| 103000099 | 1 of 6,600 | A restore never appears | The promoted mirror lacked its push, and the gateway's disk was rolled back. The gateway refuses the restore as "names no push", a second before it publishes that push again. It should wait while that node's log is closed. |
-| 99000068 | 1 of 6,600 | A false `newest_file_vanished` | Not traced. It needs an early promotion. 67defd8a fails it too. |
 | 93000753, with `--faults store_restore,orbital_disk_loss,archive_outage,kill,damaged_record,gateway_disk_loss` | 1 of 1,400 such seeds | A pull is `failed` with `data_lost` | The base of its delta was [collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md). The next contact replaces the payload. ec250933 fails it too. |
 
 ### Exemptions that were narrowed
@@ -71,7 +69,7 @@ No seed failed because of these changes.
 
 | Excused before | Now |
 |---|---|
-| `file_missing` for any file, after any promotion | Only for a file that the promoted mirror lacked. Without any exemption, 41 of 1,300 seeds with promotions fail: that is the known issue of a gateway that kept its disk. |
+| `file_missing` for any file, after any promotion | Never. |
 | A lost ground request, restore or command of a pull, if a promotion took any record of that pull log | Only if the promotion preceded the reply. |
 | `data_corrupted` on any node, after a holder lied | Only on another orbital node. |
 | A gateway that no longer lists what it accepted, if any ground node does | Only if a gateway does. |

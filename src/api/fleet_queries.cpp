@@ -57,8 +57,10 @@ std::optional<TransferStatus> wait_for_outcome(const ApiCall& call, const Transf
     if (search.transfers.empty()) return std::nullopt;
     FoundTransfer& transfer = search.transfers.begin()->second;
     const Duration elapsed = std::chrono::steady_clock::now() - start_time;
-    if (has_outcome(transfer.status.state) || elapsed >= timeout) return std::move(transfer.status);
-    if (transfer.gateway == call.node.get_self().id && !transfer.is_waiting) {
+    if (has_outcome(get_reported_state(transfer.status)) || elapsed >= timeout)
+      return std::move(transfer.status);
+    if (transfer.gateway == call.node.get_self().id && !transfer.is_waiting &&
+        !is_unmirrored(transfer.status)) {
       if (auto status = call.node.get_catalog().wait_for_outcome(id, timeout - elapsed)) return status;
     }
     std::this_thread::sleep_for(std::min(

@@ -49,6 +49,7 @@ std::optional<WallTime> compute_current_eta(const TransferStatus& status, const 
 JsonWriter describe_current_transfer(TransferStatus status, const FleetView& fleet, const ApiToken& token,
                                      CustodianDetail detail) {
   const NodeSnapshot& snapshot = fleet.snapshot;
+  if (is_unmirrored(status)) status = describe_unmirrored_push(std::move(status));
   update_lateness(status, snapshot.time);
   const std::optional<Pass> pass =
       is_final(status.state) ? std::nullopt : find_next_pass(snapshot, status.orbital_node);
@@ -155,7 +156,7 @@ HttpResponse show_transfer(const ApiCall& call) {
   wait_while_connected(call, [&](Duration timeout) {
     if (timeout <= 0s) return true;
     const auto status = wait_for_outcome(call, id, timeout);
-    return !status || has_outcome(status->state);
+    return !status || has_outcome(get_reported_state(*status));
   });
   std::vector statuses{call.get_transfer()};
   call.node.get_catalog().remove_uncommitted_changes(statuses);

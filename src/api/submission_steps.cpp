@@ -38,7 +38,7 @@ bool is_unknown_push(const ApiCall& call, const RestorePath& path) {
   if (!call.get_snapshot().store_error.empty()) return false;
   const auto reply =
       run_store_lookup(call.node, kRestoreLookupTimeout,
-                       [files = call.get_published_files(), path] { return !files.find_push(path); });
+                       [files = call.get_published_files(), path] { return files.is_unknown_push(path); });
   return std::holds_alternative<bool>(reply) && std::get<bool>(reply);
 }
 

@@ -1,5 +1,6 @@
 #include "api/transfer_json.h"
 
+#include "archive/status/status_text.h"
 #include "format/manifest/restore_path.h"
 
 namespace obt {
@@ -42,6 +43,8 @@ Json describe_group_member(const GroupMember& member) {
 
 JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup& get_node_name,
                              const ApiToken& token, CustodianDetail detail) {
+  if (is_unmirrored(status))
+    return describe_transfer(describe_unmirrored_push(status), get_node_name, token, detail);
   JsonWriter transfer;
   const std::optional<Content>& content = status.content;
   transfer.add_field("id", status.id);

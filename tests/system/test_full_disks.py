@@ -15,6 +15,7 @@ from command_support import get_token_header, list_transfers, open_connection, p
 from lab_support import find_free_port, start_obt, wait_until
 from shard_support import put_shard
 from test_compression import write_checkpoint
+from test_mirror import GATEWAYS, MirroredCluster, Store, start_with_mirror
 
 MEBIBYTE = 2**20
 
@@ -522,3 +523,28 @@ def test_file_passes_through_a_smaller_station_disk(mount_disk, fleet, tmp_path)
     mount_disk(fleet.get_data_directory("gs-01"), 40)
     fleet.start_nodes(*fleet.nodes)
     fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "file", 100 * MEBIBYTE)))
+
+
+@pytest.mark.parametrize("gateway", GATEWAYS)
+def test_deletion_frees_a_full_mirror(tmp_path, mount_disk, gateway):
+    cluster = MirroredCluster(tmp_path, [None, None])
+    mount_disk(tmp_path / "small", 12)
+    cluster.mirror = Store(tmp_path / "small/mirror", None)
+
+    def push_file(name, size_bytes, *options):
+        (tmp_path / name).write_bytes(os.urandom(size_bytes))
+        return cluster.run_json("sat-01", "push", tmp_path / name, "--stream", "s", *options)
+
+    try:
+        start_with_mirror(cluster)
+        small_file = push_file("small.bin", 1, "--wait")
+        old_file = push_file("old.bin", 7 * MEBIBYTE, "--wait")
+        new_file = push_file("new.bin", 7 * MEBIBYTE)
+        wait_until(lambda: cluster.find_problem("mirror_unavailable"))
+        assert "No space" in cluster.run_command(gateway, "rm", small_file["id"], expected_status=1).stderr
+        cluster.run_command(gateway, "rm", old_file["id"], expected_status=None)
+        cluster.wait_for_file(new_file)
+        cluster.run_command(gateway, "rm", old_file["id"])
+        assert cluster.mirror.list_file_names() == ["new.bin"]
+    finally:
+        cluster.kill_nodes(*cluster.processes)

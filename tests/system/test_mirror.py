@@ -4,7 +4,6 @@ import json
 import os
 import re
 import signal
-import subprocess
 
 import pytest
 from archive_cluster import ArchiveCluster, remove_path
@@ -232,6 +231,7 @@ def test_mirror_follows_an_epoch_of_the_primary(cluster):
 
 def promote_with_kept_disks(cluster):
     cluster.kill_nodes(*set(GATEWAYS) & set(cluster.processes))
+    cluster.primary.stop_serving()
     cluster.mirror.resume_serving()
     cluster.configure_stores(cluster.mirror)
     cluster.run_tool("archive", "promote")
@@ -252,10 +252,16 @@ def test_unmirrored_push_is_abandoned_only_by_id_and_its_stream_continues(cluste
     wait_for_state_on_gateways(cluster, transfers[-1], "visible")
     cluster.kill_nodes("sat-01")
     promote_with_kept_disks(cluster)
-    wait_for_state_on_gateways(cluster, transfers[1], "failed")
+    for transfer in transfers:
+        wait_for_state_on_gateways(cluster, transfer, "queued")
+    status = cluster.get_status(transfers[1], gateway)
+    assert status["reason_code"] == "waiting_for_republication"
+    assert "path" not in status
+    cluster.run_command(gateway, "wait", transfers[1]["id"], "--timeout", "1s", expected_status=4)
+    assert cluster.run_json(gateway, "status", "--state", "failed")["transfers"] == []
+    assert cluster.find_problem("file_missing") is None
     assert cluster.run_json(gateway, "abandon", "--lost")["file_count"] == 0
     for index in (1, 3, 4):  # No manifest names the first of two consecutive ones.
-        wait_for_state_on_gateways(cluster, transfers[index], "failed")
         cluster.run_command(gateway, "abandon", transfers[index]["id"])
     cluster.start_nodes("sat-01")
     cluster.publish_file("seventh")
@@ -279,6 +285,7 @@ def test_stream_continues_once_an_unmirrored_push_without_copies_is_abandoned(cl
     promote_with_kept_disks(cluster)
     cluster.start_nodes("sat-01")
     wait_until(lambda: cluster.get_status(successor, gateway).get("blocked_by") == lost_file["id"])
+    wait_until(lambda: cluster.find_problem("file_missing"))
     cluster.run_command(gateway, "abandon", lost_file["id"])
     wait_until(lambda: cluster.list_files() == {1: "first", 3: "third"})
 
@@ -315,11 +322,6 @@ def test_mirror_is_not_attached_to_an_older_restored_primary(cluster):
     assert cluster.list_files() == {1: "first", 2: "second"}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=subprocess.TimeoutExpired,
-    reason="only the satellite's owner knows that the copy fails; other gateways wait for 10 minutes",
-)
 @on_directory_stores
 def test_deletion_behind_a_damaged_unmirrored_file_fails_on_every_gateway(cluster):
     start_with_mirror(cluster)
@@ -335,19 +337,79 @@ def test_deletion_behind_a_damaged_unmirrored_file_fails_on_every_gateway(cluste
 
     wait_until(lambda: list_mirror_errors() == [True])
     for gateway, file in zip(GATEWAYS, files, strict=True):
-        assert (
-            "is corrupt"
-            in cluster.run_command(gateway, "rm", file["id"], expected_status=1, timeout=8).stderr
-        )
+        assert "is corrupt" in cluster.run_command(gateway, "rm", file["id"], expected_status=1).stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a replaced mirror gets no record of that"
-)
-@on_directory_stores
+def refuse_promotion(cluster):
+    """Returns the error message."""
+    cluster.configure_stores(cluster.mirror)
+    return cluster.run_tool("archive", "promote", expected_status=1).stderr
+
+
 def test_replaced_mirror_is_not_promoted(cluster):
     cluster.attach_mirror(cluster.primary, cluster.mirror)
     cluster.attach_mirror(cluster.primary, Store(cluster.directory / "replacement", None))
+    cluster.primary.stop_serving()
+    assert "was detached" in refuse_promotion(cluster)
+
+
+@on_directory_stores
+def test_detach_finds_a_mirror_that_the_cluster_file_omits(cluster):
+    cluster.attach_mirror(cluster.primary, cluster.mirror)
+    cluster.configure_stores(cluster.primary)
+    assert cluster.run_tool("archive", "detach").stderr == ""
+    cluster.primary.stop_serving()
+    assert "was detached" in refuse_promotion(cluster)
+
+
+@on_directory_stores
+@pytest.mark.parametrize("command", ["detach", "format"])
+def test_mirror_that_missed_its_detachment_is_not_promoted(cluster, command):
+    cluster.attach_mirror(cluster.primary, cluster.mirror)
+    cluster.mirror.stop_serving()
+    if command == "format":
+        cluster.configure_stores(cluster.primary, Store(cluster.directory / "replacement", None))
+    assert "do not promote" in cluster.run_tool("archive", command).stderr
+    cluster.mirror.resume_serving()
+    assert "has continued without" in refuse_promotion(cluster)
+
+
+@on_directory_stores
+def test_moved_primary_keeps_its_mirror_and_is_fenced(cluster):
+    start_with_mirror(cluster)
+    cluster.publish_file("first")
+    cluster.kill_nodes(*GATEWAYS)
+    moved_store = Store(cluster.directory / "moved", None)
+    cluster.run_tool("archive", "copy", moved_store.root)
+    remove_path(cluster.primary.root)
+    cluster.configure_stores(moved_store, cluster.mirror)
+    cluster.start_nodes(*GATEWAYS)
+    cluster.publish_file("second")
+    assert cluster.mirror.list_file_names() == ["first", "second"]
     cluster.configure_stores(cluster.mirror)
-    if cluster.run_tool("archive", "promote", expected_status=None).returncode == 0:
-        pytest.fail("promote accepted the replaced mirror")
+    cluster.run_tool("archive", "promote")
+    assert "promoted" in cluster.put_shard("refused", b"1", expected_status=1).stderr
+
+
+@on_directory_stores
+def test_copy_follows_the_detachment_of_its_source(cluster):
+    cluster.attach_mirror(cluster.primary, cluster.mirror)
+    backup = Store(cluster.directory / "backup", None)
+    cluster.run_tool("archive", "copy", backup.root)
+    cluster.run_tool("archive", "detach")
+    cluster.run_tool("archive", "copy", backup.root)
+    cluster.configure_stores(backup)
+    cluster.start_nodes(*cluster.nodes)
+    assert cluster.publish_file("first")["sequence"] == 1
+
+
+@on_directory_stores
+def test_primary_from_before_the_attachment_detaches_the_mirror(cluster):
+    start_with_mirror(cluster)
+    cluster.publish_file("first")
+    cluster.kill_nodes(*GATEWAYS)
+    remove_path(cluster.primary.root / "mirror")
+    cluster.start_nodes(*GATEWAYS)
+    wait_until(lambda: (cluster.mirror.root / "mirror/states/2").exists())
+    cluster.primary.stop_serving()
+    assert "was detached" in refuse_promotion(cluster)

@@ -333,11 +333,6 @@ void CatalogIndexer::check_returned_files(std::span<TransferStatus> files, Monot
 // displaced_ids.
 void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& files,
                                           const std::set<TransferId>& displaced_ids, bool is_last_page) {
-  const LogRegistry* registry = store_->find_log_registry();
-  const char* promotion_advice = registry != nullptr && registry->get_epoch()->is_promotion
-                                     ? "A file that the promoted mirror lacked returns by itself after its "
-                                       "node's next contact. Otherwise: "
-                                     : "";
   for (const TransferStatus& file : files) {
     if (!file.is_deleted) {
       if (catalog_.find_status(file.id).value_or(file).path == file.path)
@@ -351,7 +346,7 @@ void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& fil
         {.subject = file.path,
          .node = file.orbital_node,
          .message = fmt::format("{} was published, but the store has lost it", file.path),
-         .remedy = fmt::format("{}{} run: obt abandon {} --node {}", promotion_advice,
+         .remedy = fmt::format("{} run: obt abandon {} --node {}",
                                displaced_ids.contains(file.id)
                                    ? "Do not overwrite that path, which has the file of another push, but"
                                    : "Copy the file to that path, or",

@@ -33,17 +33,18 @@ CatalogPage read_next_page(const Catalog& catalog, CatalogQuery& query) {
 
 std::optional<TransferStatus> find_newest_missing_file(const Catalog& catalog, const CatalogStream& stream) {
   std::optional<TransferStatus> newest;
-  if (catalog.get_missing_count() == 0) return newest;
-  catalog.visit_statuses(
-      [&](const TransferStatus& file) {
-        if (file.is_missing && matches_node_spelling(file, stream.node_name) &&
-            file.sequence > (newest ? newest->sequence : 0))
-          newest = file;
-      },
-      {.node_name = stream.node_name,
-       .direction = stream.direction,
-       .stream = stream.name,
-       .states = {TransferState::kFailed}});
+  const auto visit_file = [&](const TransferStatus& file) {
+    if (file.is_missing && matches_node_spelling(file, stream.node_name) &&
+        file.sequence > (newest ? newest->sequence : 0))
+      newest = file;
+  };
+  const CatalogQuery query{.node_name = stream.node_name,
+                           .direction = stream.direction,
+                           .stream = stream.name,
+                           .states = {TransferState::kFailed},
+                           .limit = kMaximumBatchSize};
+  if (catalog.get_missing_count() > 0) catalog.visit_statuses(visit_file, query);
+  std::ranges::for_each(catalog.list_unmirrored_pushes(query), visit_file);
   return newest;
 }
 
@@ -74,23 +75,22 @@ bool can_reach_sequence(const Catalog& catalog, const TransferStatus& pending_pu
              });
 }
 
-// The pushes that the node's log has recorded as missing during `epoch`.
-std::set<TransferId> read_logged_losses(ObjectStore& store, const std::string& node_name,
-                                        const Epoch& epoch) {
-  const RecordLog log = open_log(store, format_log_key(Direction::kPush, node_name));
-  LogPosition position{.next_index = get_accepted_log(epoch, log.get_key()).end_index, .epoch = epoch.number};
-  std::set<TransferId> ids;
-  for (bool is_at_end = false; !is_at_end;) {
+// Whether the log has yet to get the outcomes that its node knew when the epoch began.
+bool is_log_closed(ObjectStore& store, const std::string& node_name) {
+  const std::shared_ptr<const Epoch> epoch = store.find_log_registry()->get_epoch();
+  const auto accepted_log =
+      std::ranges::find(epoch->logs, to_lower_case(format_log_key(Direction::kPush, node_name)),
+                        [](const auto& entry) { return to_lower_case(entry.first); });
+  if (accepted_log == epoch->logs.end()) return false;
+  const RecordLog log = open_log(store, accepted_log->first);
+  for (LogPosition position{.next_index = accepted_log->second.end_index, .epoch = epoch->number};;) {
     const LogSegment<CommitRecord> segment = log.read_records<CommitRecord>(position);
-    is_at_end = segment.is_at_end;
-    position = {segment.snapshot_index.value_or(segment.end.next_index), std::nullopt, segment.end.epoch};
-    for (const CommitRecord& commit : segment.records) {
-      for (const Decision& decision : commit.decisions) {
-        if (decision.is_missing) ids.insert(decision.manifest.id);
-      }
-    }
+    if (segment.snapshot_index ||
+        std::ranges::count(segment.records, epoch->number, &CommitRecord::reopened_epoch) > 0)
+      return false;
+    if (segment.is_at_end) return true;
+    position = segment.end;
   }
-  return ids;
 }
 
 }  // namespace
@@ -123,7 +123,8 @@ FilePage PublishedFiles::list_files(CatalogQuery query) const {
   const std::size_t limit = query.limit;
   query.limit = std::min(limit, kMaximumPageSize) + 1;
   // Another gateway may have abandoned a missing file. The listing itself does not need that record.
-  if (query.direction == Direction::kPush && catalog_.get_missing_count() > 0)
+  if (query.direction == Direction::kPush &&
+      catalog_.get_missing_count() + catalog_.get_unmirrored_count() > 0)
     DeferredError().run_step([this] { apply_new_deletions(); });
   FilePage result;
   std::size_t skipped_count = 0;
@@ -210,6 +211,8 @@ std::vector<TransferStatus> PublishedFiles::list_latest_files(const CatalogQuery
   std::vector<TransferStatus> latest_files;
   for (const CatalogStream& stream : list_streams(query)) {
     const auto file = stream.direction == Direction::kPush ? find_newest_push(stream) : std::nullopt;
+    if (file && file->is_missing && file->reason.code == ReasonCode::kWaitingForRepublication)
+      throw Error(ErrorCode::kNotFound, "the newest file is {}, but {}", file->path, file->reason.text);
     if (file && file->is_missing) {
       throw Error(ErrorCode::kNotFound,
                   "the store has lost the newest file, {}: copy it back, or run `obt abandon {}`", file->path,
@@ -250,7 +253,12 @@ std::optional<TransferStatus> PublishedFiles::find_newest_push(const CatalogStre
     }
     if (files.empty()) return std::nullopt;
     mark_absent_files(files);
-    if (!files[0].is_deleted || std::exchange(absent_id, files[0].id) == files[0].id) return files[0];
+    if (!files[0].is_deleted) return files[0];
+    if (std::exchange(absent_id, files[0].id) != files[0].id) continue;
+    // While the disk is full, only the memory has the amendment.
+    TransferStatus file = catalog_.find_status(files[0].id).value_or(files[0]);
+    file.is_deleted = true;
+    return file.is_missing ? file : files[0];
   }
 }
 
@@ -301,6 +309,7 @@ std::optional<TransferStatus> PublishedFiles::find_push(RestorePath path) const 
   auto pending_push = find_match(0, {TransferState::kQueued, TransferState::kActive});
   if (pending_push && path.sequence && !can_reach_sequence(catalog_, *pending_push, *path.sequence))
     pending_push.reset();
+  if (pending_push) pending_push->is_deleted = pending_push->is_missing;
   std::optional<TransferStatus> file =
       path.sequence ? find_match(*path.sequence, {})
                     : find_newest_push({path.node_name, Direction::kPush, path.stream});
@@ -313,6 +322,11 @@ std::optional<TransferStatus> PublishedFiles::find_push(RestorePath path) const 
   return file;
 }
 
+// The log is read first, so that the catalog has whatever preceded its reopening.
+bool PublishedFiles::is_unknown_push(const RestorePath& path) const {
+  return (path.step_rank || !is_log_closed(*store_, path.node_name)) && !find_push(path);
+}
+
 void PublishedFiles::visit_vanished_files(CatalogQuery query, const BatchVisitor& visitor) const {
   query.is_deleted = false;
   visit_contradicted_files(std::move(query), visitor);
@@ -320,20 +334,10 @@ void PublishedFiles::visit_vanished_files(CatalogQuery query, const BatchVisitor
 
 void PublishedFiles::visit_lost_files(const BatchVisitor& visitor) const {
   apply_new_deletions();
-  // Only the catalog lists a push that a promoted mirror lacked as missing. Other nodes still have its
-  // copies.
-  const std::shared_ptr<const Epoch> epoch = store_->find_log_registry()->get_epoch();
-  std::map<std::string, std::set<TransferId>> logged_ids;  // By node name.
-  const auto is_unmirrored = [&](const TransferStatus& file) {
-    if (!epoch->is_promotion) return false;
-    if (!logged_ids.contains(file.node_name))
-      logged_ids[file.node_name] = read_logged_losses(*store_, file.node_name, *epoch);
-    return !logged_ids.at(file.node_name).contains(file.id);
-  };
   CatalogQuery query{.direction = Direction::kPush, .states = {TransferState::kFailed}};
   do {
     std::vector<TransferStatus> files = list_next_page(catalog_, query);
-    std::erase_if(files, [&](const TransferStatus& file) { return !file.is_missing || is_unmirrored(file); });
+    std::erase_if(files, std::not_fn(&TransferStatus::is_missing));
     mark_absent_files(files);
     std::erase_if(files, [this](const TransferStatus& file) {
       return !file.is_deleted && list_other_pushes_at_path(file).empty();

@@ -62,13 +62,15 @@ class PublishedFiles {
   std::vector<TransferStatus> list_newest_stored_pushes() const;  // Of each stream, the last that exists.
   // The push that has or had `path`, or else a pending one that may get it. Reads the newest records first.
   std::optional<TransferStatus> find_push(RestorePath path) const;
+  // Whether no push has `path` or may get it. False while the log of its node is closed.
+  bool is_unknown_push(const RestorePath& path) const;
   // Returns `name` if a log has exactly that name, and otherwise default_name, which is another spelling of
   // it.
   std::string resolve_node_spelling(const std::string& name, const std::string& default_name) const;
   // Visits the files that are absent although no deletion is recorded.
   void visit_vanished_files(CatalogQuery query, const BatchVisitor& visitor) const;
-  // Visits the files that are logged as missing and are not abandoned. It omits those that are being copied
-  // back.
+  // Visits the files that are missing, and are neither abandoned nor unmirrored. It omits those that are
+  // being copied back.
   void visit_lost_files(const BatchVisitor& visitor) const;
   // The deleted pushes that have an object at their paths again, as after a restore from a plain copy.
   FilePage list_reappeared_files(CatalogQuery query) const;

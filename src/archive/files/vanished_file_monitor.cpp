@@ -11,10 +11,11 @@ constexpr std::size_t kMaximumReportedCount = 64;
 }  // namespace
 
 VanishedFileMonitor::VanishedFileMonitor(EventLoop& loop, ProblemRegistry& problems, PublishedFiles files,
-                                         std::string gateway_name)
+                                         std::string gateway_name, std::function<bool()> is_catalog_current)
     : problems_(problems),
       files_(std::move(files)),
       gateway_name_(std::move(gateway_name)),
+      is_catalog_current_(std::move(is_catalog_current)),
       job_(loop, problems,
            {.subject = "objects", .action = "check the newest files", .first_retry_delay = 1s},
            [this] { return prepare_check(); }) {
@@ -22,6 +23,10 @@ VanishedFileMonitor::VanishedFileMonitor(EventLoop& loop, ProblemRegistry& probl
 }
 
 JobAttempt VanishedFileMonitor::prepare_check() {
+  if (!is_catalog_current_()) {
+    report_files({});
+    return {};
+  }
   const auto files = std::make_shared<std::vector<TransferStatus>>();
   return {[this, files] { *files = check_next_streams(); },
           [this, files] { report_files(std::move(*files)); }};

@@ -10,8 +10,9 @@ inline constexpr ProblemKind kNewestFileVanished{"newest_file_vanished", Severit
 
 class VanishedFileMonitor {
  public:
+  // is_catalog_current() is false from the start of an epoch until the catalog is compared with the logs.
   VanishedFileMonitor(EventLoop& loop, ProblemRegistry& problems, PublishedFiles files,
-                      std::string gateway_name);
+                      std::string gateway_name, std::function<bool()> is_catalog_current);
 
  private:
   JobAttempt prepare_check();
@@ -21,6 +22,7 @@ class VanishedFileMonitor {
   ProblemRegistry& problems_;
   PublishedFiles files_;
   std::string gateway_name_;
+  std::function<bool()> is_catalog_current_;
   std::vector<CatalogStream> unchecked_streams_;
   std::vector<TransferStatus> vanished_files_;
   RetriedJob job_;

@@ -75,4 +75,27 @@ void StoreMirror::remove_deleted_files(const std::string& key, const Bytes& byte
   mirror_.replace_record(key, encode_record(record));
 }
 
+// A full mirror cannot copy the pushes that a deletion waits for, so the deleted files precede their records.
+// Those pushes are not released, and keep their other copies. Returns whether it has removed a file.
+bool StoreMirror::free_deleted_files() {
+  const std::scoped_lock lock(freeing_mutex_);
+  check_state();
+  const RecordLog log = open_log(primary_, kDeletionLogKey);
+  bool has_removed_file = false;
+  bool are_finished = true;
+  std::uint64_t index =
+      probe_log_end(mirror_, kDeletionLogKey,
+                    std::max(freed_end_index_, get_first_index(kDeletionLogKey, /*should_reload=*/false)));
+  for (; const std::optional<Bytes> bytes = log.read_record(index); ++index) {
+    const auto record = decode_record<DeletionRecord>(log.format_key(index), *bytes);
+    std::set<std::string> keys = primary_.find_absent_objects({record.keys.begin(), record.keys.end()});
+    are_finished &= record.is_finished || keys.size() == record.keys.size();
+    for (const std::string& key : mirror_.find_absent_objects(keys)) keys.erase(key);
+    for (const std::string& key : keys) mirror_.remove_object(key);
+    has_removed_file |= !keys.empty();
+    if (are_finished) freed_end_index_ = index + 1;
+  }
+  return has_removed_file;
+}
+
 }  // namespace obt

@@ -1,7 +1,6 @@
 #include "archive/mirror/mirror_administration.h"
 
 #include "archive/backup/archive_copy.h"
-#include "archive/mirror/mirror_state.h"
 #include "archive/object_store/store_check.h"
 #include "archive/publication/archive.h"
 #include "archive/recovery/archive_identity.h"
@@ -43,24 +42,70 @@ bool has_no_content(ObjectStore& store) {
                              [&](const char* key) { return store.list_children(key).empty(); });
 }
 
+MirrorState create_state(MirrorRole role, std::uint64_t attachment_id, const ArchiveConfig& peer,
+                         const MirrorState& previous_state) {
+  return {role,
+          attachment_id,
+          peer.store,
+          peer.endpoint,
+          peer.profile,
+          /*is_copied=*/false,
+          previous_state.version};
+}
+
+// Returns why mirror_config.store has no record of the detachment, or "". That record decides between the
+// detachment and a concurrent promotion, so it precedes the primary's.
+std::string record_detachment(const ArchiveConfig& mirror_config, const MirrorState& primary_state,
+                              FileSystem& file_system, RandomSource& random) {
+  try {
+    const auto mirror = open_object_store(mirror_config, kAdministratorName, file_system, random);
+    MirrorStateLog mirror_states;
+    MirrorState state = mirror_states.read_state(*mirror);
+    const auto is_that_mirror = [&] {
+      return state.attachment_id == primary_state.attachment_id || primary_state.role == kDamaged;
+    };
+    while (state.is_following() && is_that_mirror())
+      state = mirror_states.change_role(*mirror, state, kDetached);
+    if (!was_promoted(*mirror, primary_state.attachment_id)) {
+      return state.role == kDetached && is_that_mirror()
+                 ? ""
+                 : fmt::format("{} is not that mirror, or is not mounted", mirror_config.store);
+    }
+  } catch (const Error& error) {
+    return error.what();
+  }
+  throw Error(ErrorCode::kAlreadyExists, "the mirror {} was promoted, so it is the archive now",
+              mirror_config.store);
+}
+
+// Whether the primary's record has the location of a mirror that the cluster file does not name.
+bool names_other_mirror(const MirrorState& primary_state, const ArchiveConfig& config) {
+  return !primary_state.peer_store.empty() &&
+         (!config.mirror || config.mirror->store != primary_state.peer_store ||
+          config.mirror->endpoint != primary_state.peer_endpoint);
+}
+
 }  // namespace
 
-bool attach_mirror(const ArchiveConfig& config, bool is_new_archive, FileSystem& file_system,
-                   RandomSource& random) {
+std::string attach_mirror(const ArchiveConfig& config, bool is_new_archive, FileSystem& file_system,
+                          RandomSource& random) {
   GuardedStore primary(open_object_store(config, kAdministratorName, file_system, random));
   GuardedStore mirror(open_object_store(config.describe_mirror(), kAdministratorName, file_system, random));
   MirrorStateLog primary_states;
   MirrorStateLog mirror_states;
   const MirrorState primary_state = read_primary_state(primary, primary_states, config);
   const MirrorState mirror_state = mirror_states.read_state(mirror);
+  const StoreCopyOptions options{.is_mirror = true, .uses_threads = false};
   if (mirror_state.is_following() && primary_state.is_attached() &&
-      mirror_state.attachment_id == primary_state.attachment_id)
-    return false;
-  if (mirror_state.version > 0 && !mirror_state.is_following() && mirror_state.role != kDetached) {
+      mirror_state.attachment_id == primary_state.attachment_id) {
+    if (primary_state.is_copied) check_copy_history(primary, mirror, options);
+    return "";
+  }
+  if (mirror_state.version > 0 && !mirror_state.is_following() && mirror_state.role != kDetached &&
+      !mirror_state.is_copied) {
     throw Error(ErrorCode::kAlreadyExists, "{} is or was a primary: a mirror needs an empty store",
                 config.mirror->store);
   }
-  const StoreCopyOptions options{.is_mirror = true, .uses_threads = false};
   check_copy_destination(primary, mirror);
   // The attachment would keep a newer store, such as the mirror of a restored primary, from being promoted.
   check_copy_history(primary, mirror, options);
@@ -73,49 +118,73 @@ bool attach_mirror(const ArchiveConfig& config, bool is_new_archive, FileSystem&
         primary, mirror, [](ObjectStore&) {}, CopyMode::kIncremental, options);
     if (!result.errors.empty()) throw Error(ErrorCode::kIo, "{}", result.errors.front());
   }
+  std::string cause;
+  if (primary_state.is_attached() && names_other_mirror(primary_state, config))
+    cause = record_detachment(primary_state.describe_peer(), primary_state, file_system, random);
   const auto attachment_id = random.draw_value<std::uint64_t>();
-  const MirrorState next_mirror_state{is_empty && is_new_archive ? kComplete : kIncomplete, attachment_id,
-                                      config.store, mirror_state.version};
+  const MirrorState next_mirror_state =
+      create_state(is_empty && is_new_archive ? kComplete : kIncomplete, attachment_id, config, mirror_state);
   require_own_change(mirror_states.append_state(mirror, next_mirror_state), next_mirror_state,
                      config.mirror->store);
-  const MirrorState next_primary_state{is_empty ? kMirrored : kFilling, attachment_id, config.mirror->store,
-                                       primary_state.version};
+  const MirrorState next_primary_state =
+      create_state(is_empty ? kMirrored : kFilling, attachment_id, config.describe_mirror(), primary_state);
   require_own_change(primary_states.append_state(primary, next_primary_state), next_primary_state,
                      config.store);
-  return true;
+  return cause;
 }
 
-// The mirror's record is first, because it decides between this and a concurrent promotion.
 std::string detach_mirror(const ArchiveConfig& config, FileSystem& file_system, RandomSource& random) {
   GuardedStore primary(open_object_store(config, kAdministratorName, file_system, random));
   MirrorStateLog primary_states;
   MirrorState primary_state = read_primary_state(primary, primary_states, config);
   if (primary_state.version == 0 || primary_state.role == kPromoted)
     throw Error(ErrorCode::kInvalidArgument, "store {} has no mirror", config.store);
-  std::string cause = "the cluster file has no [archive.mirror]";
-  bool is_promoted = false;
-  if (config.mirror) {
-    try {
-      const auto mirror =
-          open_object_store(config.describe_mirror(), kAdministratorName, file_system, random);
-      MirrorStateLog mirror_states;
-      MirrorState state = mirror_states.read_state(*mirror);
-      while (state.is_following() &&
-             (state.attachment_id == primary_state.attachment_id || primary_state.role == kDamaged))
-        state = mirror_states.change_role(*mirror, state, kDetached);
-      is_promoted = was_promoted(*mirror, primary_state.attachment_id);
-      cause = state.role == kDetached ? "" : fmt::format("{} is not that mirror", config.mirror->store);
-    } catch (const Error& error) {
-      cause = error.what();
-    }
-  }
-  if (is_promoted) {
-    throw Error(ErrorCode::kAlreadyExists, "the mirror {} was promoted, so it is the archive now",
-                config.mirror->store);
-  }
+  std::string cause = config.mirror
+                          ? record_detachment(config.describe_mirror(), primary_state, file_system, random)
+                          : "the cluster file has no [archive.mirror]";
+  if (!cause.empty() && names_other_mirror(primary_state, config))
+    cause = record_detachment(primary_state.describe_peer(), primary_state, file_system, random);
   while (primary_state.is_attached())
     primary_state = primary_states.change_role(primary, primary_state, kUnmirrored);
   return cause;
+}
+
+// A role that a command or a gateway has given the destination stays.
+void copy_mirror_role(const ArchiveConfig& source_config, ObjectStore& source, ObjectStore& destination) {
+  const MirrorState source_state = MirrorStateLog().read_state(source);
+  if (source_state.version == 0 || source_state.role == kDamaged) return;
+  MirrorStateLog states;
+  const MirrorState state = states.read_state(destination);
+  const MirrorRole role = source_state.is_attached() || source_state.is_following() ? kMirrored : kUnmirrored;
+  if ((state.version > 0 && !state.is_copied) ||
+      (state.role == role && (role == kUnmirrored || state.attachment_id == source_state.attachment_id)))
+    return;
+  MirrorState next_state =
+      role == kUnmirrored
+          ? state
+          : create_state(role, source_state.attachment_id,
+                         source_state.is_following() ? source_config : source_state.describe_peer(), state);
+  next_state.role = role;
+  next_state.is_copied = true;
+  states.append_state(destination, next_state);
+}
+
+std::optional<MirrorState> read_promotable_state(const ArchiveConfig& config, FileSystem& file_system,
+                                                 RandomSource& random) {
+  const MirrorState state =
+      MirrorStateLog().read_state(*open_object_store(config, kAdministratorName, file_system, random));
+  return state.role == kComplete ? std::optional(state) : std::nullopt;
+}
+
+// The mirror itself may be mounted at the primary's path.
+bool is_mirror_outdated(const MirrorState& mirror_state, std::uint64_t archive_id, FileSystem& file_system,
+                        RandomSource& random) {
+  const auto primary =
+      open_object_store(mirror_state.describe_peer(), kAdministratorName, file_system, random);
+  const MirrorState state = MirrorStateLog().read_state(*primary);
+  const bool is_unrelated = state.attachment_id != mirror_state.attachment_id && state.role != kDamaged;
+  return (is_unrelated || state.role == kUnmirrored || state.role == kFilling) &&
+         std::ranges::count(read_archive_ids(*primary), archive_id) > 0;
 }
 
 // A gateway reads the mirror's state after its writes, and before it confirms them. So the logs that the

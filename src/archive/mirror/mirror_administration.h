@@ -2,18 +2,31 @@
 // has failed may be repeated.
 #pragma once
 
-#include "base/config/cluster_config.h"
+#include "archive/mirror/mirror_state.h"
 #include "base/core/random.h"
 
 namespace obt {
 
-// Makes config.mirror the mirror of the formatted config.store, instead of any other. Returns false if it
-// was that already. is_new_archive: no cluster file names the archive yet, so no gateway has used it.
-bool attach_mirror(const ArchiveConfig& config, bool is_new_archive, FileSystem& file_system,
-                   RandomSource& random);
+// Makes config.mirror the mirror of the formatted config.store, unless it is that already. It detaches any
+// other mirror, and returns what detach_mirror() does. is_new_archive: no cluster file names the archive yet,
+// so no gateway has used it.
+std::string attach_mirror(const ArchiveConfig& config, bool is_new_archive, FileSystem& file_system,
+                          RandomSource& random);
 
 // Lets the gateways confirm without their mirror. Returns why the mirror itself has no record of that, or "".
 std::string detach_mirror(const ArchiveConfig& config, FileSystem& file_system, RandomSource& random);
+
+// `destination` is a copy of `source`. If that has a mirror or is one, gateways that use `destination` will
+// wait for that mirror too, so it stays complete after a move or a restore.
+void copy_mirror_role(const ArchiveConfig& source_config, ObjectStore& source, ObjectStore& destination);
+
+// nullopt unless config.store is a complete mirror.
+std::optional<MirrorState> read_promotable_state(const ArchiveConfig& config, FileSystem& file_system,
+                                                 RandomSource& random);
+// Reads the primary that mirror_state names. Returns whether it has the archive, and confirms without that
+// mirror.
+bool is_mirror_outdated(const MirrorState& mirror_state, std::uint64_t archive_id, FileSystem& file_system,
+                        RandomSource& random);
 
 // Makes cluster.archive.store, which is a complete mirror, the primary. Its former primary can then confirm
 // and release nothing.

@@ -75,6 +75,7 @@ MirrorState MirrorStateLog::append_state(ObjectStore& store, const MirrorState& 
 
 MirrorState MirrorStateLog::change_role(ObjectStore& store, MirrorState state, MirrorRole role) {
   state.role = role;
+  state.is_copied = false;
   return append_state(store, state);
 }
 

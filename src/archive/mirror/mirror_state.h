@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "archive/object_store/guarded_store.h"
+#include "base/config/cluster_config.h"
 
 namespace obt {
 
@@ -26,8 +27,15 @@ enum class MirrorRole {
 struct MirrorState {
   MirrorRole role = MirrorRole::kUnmirrored;
   std::uint64_t attachment_id = 0;  // Random. A primary and its mirror have the same.
-  std::string peer_store;           // The other store, for messages.
-  std::uint64_t version = 0;        // The record's number, or 0 if the store has none.
+  std::string peer_store;           // The other store, with its settings as in ArchiveConfig.
+  std::string peer_endpoint;
+  std::string peer_profile;
+  bool is_copied = false;     // `obt archive copy` has written the record.
+  std::uint64_t version = 0;  // The record's number, or 0 if the store has none.
+
+  ArchiveConfig describe_peer() const {
+    return {.store = peer_store, .endpoint = peer_endpoint, .profile = peer_profile};
+  }
 
   bool is_attached() const { return role == MirrorRole::kFilling || requires_mirror(); }
   bool requires_mirror() const { return role == MirrorRole::kMirrored || role == MirrorRole::kDamaged; }
@@ -36,7 +44,7 @@ struct MirrorState {
   }
   bool is_following() const { return role == MirrorRole::kIncomplete || role == MirrorRole::kComplete; }
 
-  OBT_FIELDS(role, attachment_id, peer_store)
+  OBT_FIELDS(role, attachment_id, peer_store, peer_endpoint, peer_profile, is_copied)
 };
 
 // The record with the highest number decides. Methods are thread-safe. They block and throw Error, except

@@ -81,6 +81,20 @@ void StoreMirror::change_role(const MirrorState& state, MirrorRole role) {
   states_.change_role(mirror_, state, role);
 }
 
+// A primary that was restored from before the attachment has no record of the mirror. An attachment gives the
+// primary its role before the mirror is complete, so the mirror is read first.
+void StoreMirror::detach_unused_mirror(MirrorStateLog& primary_states) {
+  const MirrorState state = read_state();
+  if (!state.is_following()) return;
+  const MirrorState primary_state = primary_states.read_state(primary_);
+  const bool is_unused = state.attachment_id == primary_state.attachment_id
+                             ? primary_state.role == MirrorRole::kUnmirrored
+                             : state.role == MirrorRole::kComplete &&
+                                   !primary_state.forbids_unmirrored_confirmation() &&
+                                   read_archive_ids(mirror_) == read_archive_ids(primary_);
+  if (is_unused) states_.change_role(mirror_.get_unguarded_store(), state, MirrorRole::kDetached);
+}
+
 void StoreMirror::cancel_copies() {
   is_cancelled_ = true;
   for (GuardedStore* store : {&mirror_, &copy_source_, &copy_destination_})
@@ -169,6 +183,15 @@ UnwrittenRecords StoreMirror::read_primary_records(const std::string& log_key, R
 }
 
 LogCopyProgress StoreMirror::copy_records(const LogCopyTask& task) {
+  try {
+    return copy_next_records(task);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kStorageExhausted || !free_deleted_files()) throw;
+  }
+  return copy_next_records(task);
+}
+
+LogCopyProgress StoreMirror::copy_next_records(const LogCopyTask& task) {
   if (lacks_epoch()) throw Error(ErrorCode::kUnavailable, "it has yet to copy the archive's new epoch");
   const std::string& log_key = task.log_key;
   LogState& log = get_log_state(log_key);

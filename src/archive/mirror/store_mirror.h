@@ -57,6 +57,8 @@ class StoreMirror {
   MirrorState read_state() { return states_.read_state(mirror_); }
   MirrorState check_state();  // Throws unless the mirror follows this primary.
   void change_role(const MirrorState& state, MirrorRole role);
+  // Records in the mirror that the primary confirms without it, if so. primary_states are the primary's.
+  void detach_unused_mirror(MirrorStateLog& primary_states);
   bool is_promoted() { return was_promoted(mirror_, environment_.attachment_id); }
   bool lacks_epoch();  // Only copy_store() brings a new epoch.
 
@@ -91,6 +93,7 @@ class StoreMirror {
 
   StoreCopier create_copier();
   LogState& get_log_state(const std::string& log_key);
+  LogCopyProgress copy_next_records(const LogCopyTask& task);
   std::uint64_t get_first_index(const std::string& log_key, bool should_reload);
   std::uint64_t find_mirror_end(const std::string& log_key, std::optional<std::uint64_t> known_index,
                                 std::uint64_t primary_end_index);
@@ -104,6 +107,7 @@ class StoreMirror {
   std::uint64_t copy_deletions(LogState& log, std::uint64_t first_index, const UnwrittenRecords& records);
   std::map<std::string, std::uint64_t> list_ends_to_await(const UnwrittenRecords& records);
   void remove_deleted_files(const std::string& key, const Bytes& bytes);
+  bool free_deleted_files();
 
   const MirrorEnvironment environment_;
   GuardedStore& primary_ = *environment_.primary;
@@ -117,6 +121,9 @@ class StoreMirror {
   std::shared_mutex staging_mutex_;  // Shared by whatever writes to mirror_.
   std::counting_semaphore<> small_file_slots_;
   std::counting_semaphore<> large_file_slots_;
+
+  std::mutex freeing_mutex_;
+  std::uint64_t freed_end_index_ = 0;  // free_deleted_files() has finished the deletions before it.
 
   std::mutex mutex_;  // Guards the remaining members.
   std::map<std::string, LogState> logs_;

@@ -142,7 +142,9 @@ void LogRecovery::compare_log(const std::string& node_name, Differences& differe
   // stream's cursor, so it is published again in order.
   std::erase_if(outcomes, [&](const PublicationOutcome& outcome) {
     if (!outcome.is_missing || logged_outcomes.contains(outcome.manifest.id)) return false;
-    differences.unmirrored_files.push_back(describe_outcome(outcome));
+    differences.unmirrored_files.emplace_back(describe_outcome(outcome)).reason = {
+        ReasonCode::kWaitingForRepublication,
+        "the promoted mirror lacked it; waiting for a node to send its copy again"};
     return true;
   });
 }

@@ -27,7 +27,7 @@ class LogRecovery {
   struct Differences {
     std::map<std::string, std::vector<PublicationOutcome>> lost_outcomes;  // By the name of their node.
     std::vector<TransferStatus> changed_outcomes;                          // As a log has them.
-    std::vector<TransferStatus> unmirrored_files;  // They are missing, and get no record.
+    std::vector<TransferStatus> unmirrored_files;  // They get no record. See is_unmirrored().
   };
 
   JobAttempt prepare_comparison();

@@ -288,6 +288,21 @@ CatalogCounts Catalog::get_counts() const {
   return total;
 }
 
+std::uint64_t Catalog::get_unmirrored_count() const {
+  const auto lock = acquire_lock();
+  return written_counts_.by_state[TransferState::kQueued];
+}
+
+std::vector<TransferStatus> Catalog::list_unmirrored_pushes(CatalogQuery query) const {
+  std::vector<TransferStatus> pushes;
+  if (get_unmirrored_count() == 0) return pushes;
+  query.states = {TransferState::kQueued};  // The database has no pending status.
+  run_on_current_database([&](CatalogDatabase& database) { pushes = database.list_statuses(query); },
+                          Freshness::kAny);
+  for (TransferStatus& push : pushes) complete_status(push);
+  return pushes;
+}
+
 std::optional<TransferStatus> Catalog::wait_for_outcome(const TransferId& id, Duration timeout) const {
   {
     auto lock = acquire_lock();

@@ -51,6 +51,7 @@ class Catalog {
   std::uint64_t get_last_serial() const;  // Of the newest durable record.
   CatalogCounts get_counts() const;       // Of all statuses.
   std::uint64_t get_missing_count() const;
+  std::uint64_t get_unmirrored_count() const;  // See is_unmirrored().
   // The nodes with a push whose status in memory differs from an outcome that apply_change() has stored.
   std::set<NodeId> take_outdated_nodes();
   std::uint64_t get_deletion_count() const { return deletion_count_; }  // That this process has applied.
@@ -83,6 +84,7 @@ class Catalog {
                                             Duration timeout) const;
   // The newest that are not abandoned, of one node or of all.
   std::vector<TransferStatus> list_missing_files(std::size_t limit, const std::string& node_name = "") const;
+  std::vector<TransferStatus> list_unmirrored_pushes(CatalogQuery query) const;  // It ignores query.states.
   // See CatalogDatabase.
   std::vector<CatalogStream> list_streams(const CatalogQuery& query) const;
   std::vector<TransferStatus> list_files(const CatalogStream& stream, std::uint64_t before_sequence,

@@ -322,6 +322,7 @@ class CatalogDatabase::Connection {
   // A log has a publication after an abandonment only if a restore had lost the record of that file.
   bool is_loss_ended(const CatalogRow& row, std::uint64_t cursor) {
     return row.ends_loss && (has_stored_state(cursor, TransferState::kFailed) ||
+                             has_stored_state(cursor, TransferState::kQueued) ||
                              (row.status.state == TransferState::kVisible && !has_deletion(row.status.id) &&
                               has_stored_state(cursor, TransferState::kAbandoned)));
   }
@@ -377,6 +378,7 @@ class CatalogDatabase::Connection {
     // No publication log records that a missing file has returned, but the record of its removal proves that.
     if (status.is_missing && select_integer("SELECT 1 FROM removals WHERE id = ?", status.id) != 0)
       status = copy_with_missing_flag(std::move(status), false);
+    if (status.is_missing && status.is_deleted) status = copy_with_missing_flag(std::move(status), true);
     const std::uint64_t category = ensure_category(status);
     ++row_count_changes_[category];
     execute_statement("REPLACE INTO transfers VALUES (?, ?, ?, ?, ?, ?, ?, ?)", cursor, status.id, category,

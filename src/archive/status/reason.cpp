@@ -44,6 +44,7 @@ std::string_view to_string(ReasonCode code) {
     case kNodeDecommissioned: return "node_decommissioned";
     case kSuperseded: return "superseded";
     case kWaitingForNeighbor: return "waiting_for_neighbor";
+    case kWaitingForRepublication: return "waiting_for_republication";
     case kUnknown: break;
   }
   // clang-format on

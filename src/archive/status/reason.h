@@ -46,7 +46,8 @@ enum class ReasonCode {
   kNodeDecommissioned,
   kSuperseded,
   kWaitingForNeighbor,
-  kMaximum = kWaitingForNeighbor,
+  kWaitingForRepublication,
+  kMaximum = kWaitingForRepublication,
 };
 
 std::string_view to_string(ReasonCode code);

@@ -109,6 +109,15 @@ TransferStatus copy_with_missing_flag(TransferStatus status, bool is_missing) {
   return status;
 }
 
+TransferStatus describe_unmirrored_push(TransferStatus status) {
+  status.state = TransferState::kQueued;
+  status.is_missing = false;
+  status.sequence = status.custody_bytes = 0;
+  status.path.clear();
+  status.final_time.reset();
+  return status;
+}
+
 std::string format_node_names(const NodeContext& context, std::span<const NodeId> nodes) {
   std::string names;
   for (const NodeId node : nodes) names += (names.empty() ? "" : ", ") + context.get_name(node);

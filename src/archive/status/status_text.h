@@ -26,6 +26,7 @@ std::string format_visible_path(const ClusterConfig& cluster, const TransferStat
 std::string format_file_key(
     const TransferStatus& status);  // That path within the store or the data directory.
 TransferStatus copy_with_missing_flag(TransferStatus status, bool is_missing);
+TransferStatus describe_unmirrored_push(TransferStatus status);  // As the pending push that users see.
 std::string format_node_names(const NodeContext& context, std::span<const NodeId> nodes);
 Reason explain_blocking(const TransferId& predecessor);
 // No bytes remain to be sent: the transfer is queued behind its predecessor, or active with `activity`.

@@ -63,9 +63,16 @@ struct TransferStatus {
                        path)
 };
 
+// Only the former primary had the push's file and its record. No node has released its copy.
+inline bool is_unmirrored(const TransferStatus& status) {
+  return status.is_missing && !status.is_deleted &&
+         status.reason.code == ReasonCode::kWaitingForRepublication;
+}
+
 // The state that users see. For the protocol a published file stays final.
 inline TransferState get_reported_state(const TransferStatus& status) {
   if (!status.is_missing) return status.state;
+  if (is_unmirrored(status)) return TransferState::kQueued;
   return status.is_deleted ? TransferState::kAbandoned : TransferState::kFailed;
 }
 

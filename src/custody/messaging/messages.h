@@ -58,7 +58,8 @@ enum class MessageType {
   kScopeStatement,
   kScopeReply,
   kWitnessMessage,
-  kMaximum = kWitnessMessage,
+  kMirrorFailureNotice,
+  kMaximum = kMirrorFailureNotice,
 };
 
 inline constexpr std::size_t kMaximumIdsPerMessage = 512;

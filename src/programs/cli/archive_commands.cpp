@@ -2,6 +2,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <future>
+#include <thread>
+
 #include "archive/mirror/mirror_administration.h"
 #include "archive/publication/archive.h"
 #include "archive/recovery/archive_identity.h"
@@ -180,6 +183,45 @@ void register_format(Command command) {
   });
 }
 
+void warn_of_unrecorded_detachment(const std::string& cause) {
+  if (!cause.empty())
+    fmt::print(stderr, "obt: do not promote the former mirror, which has no record of this: {}\n", cause);
+}
+
+// A mirror that was unreachable during its detachment has no record of that, but its primary has. A lost
+// primary may never respond, so a thread reads it.
+void require_current_mirror(const ArchiveConfig& config, const MirrorState& state) {
+  constexpr Duration kPrimaryTimeout = 5s;
+  std::packaged_task<bool()> task([state, id = *config.id] {
+    PosixFileSystem file_system;
+    SystemRandom random;
+    try {
+      return is_mirror_outdated(state, id, file_system, random);
+    } catch (const Error&) {
+      return false;  // The primary is lost.
+    }
+  });
+  std::future<bool> is_outdated = task.get_future();
+  std::thread thread(std::move(task));
+  if (is_outdated.wait_for(kPrimaryTimeout) != std::future_status::ready) {
+    thread.detach();
+    // Skips the static destructors of the libraries that the thread still uses.
+    on_exit(
+        [](int status, void*) {
+          std::fflush(nullptr);
+          std::_Exit(status);
+        },
+        nullptr);
+    return;
+  }
+  thread.join();
+  if (!is_outdated.get()) return;
+  throw Error(ErrorCode::kInvalidArgument,
+              "the primary {} has continued without the mirror {}, which may lack confirmed files. If the "
+              "mirror is the best copy, restore it with `obt archive copy --from`",
+              state.peer_store, config.store);
+}
+
 void register_detach(Command command) {
   command.set_footer(
       "Run it where the primary store is reachable. Within seconds, archive nodes confirm and release with "
@@ -192,8 +234,7 @@ void register_detach(Command command) {
     const std::string cause = detach_mirror(archive, file_system, random);
     print_result(options.use_json, {{"store", archive.store}, {"is_recorded_in_mirror", cause.empty()}},
                  fmt::format("{} has no mirror.\n", archive.store));
-    if (!cause.empty())
-      fmt::print(stderr, "obt: do not promote the former mirror, which has no record of this: {}\n", cause);
+    warn_of_unrecorded_detachment(cause);
     return ExitStatus::kSuccess;
   });
 }
@@ -208,6 +249,9 @@ void register_promote(Command command) {
     const ClusterConfig cluster = options.load_cluster();
     PosixFileSystem file_system;
     SystemRandom random;
+    if (const auto state = read_promotable_state(cluster.archive, file_system, random);
+        state && cluster.archive.id)
+      require_current_mirror(cluster.archive, *state);
     promote_mirror(cluster, file_system, random);
     transfer_formatted_paths(cluster.archive.store);
     print_result(options.use_json, {{"store", cluster.archive.store}},
@@ -248,8 +292,10 @@ std::string format_store(const GlobalOptions& options) {
   if (archive.mirror) {
     ArchiveConfig formatted_archive = archive;
     formatted_archive.id = id;
-    error.run_step(
-        [&] { attach_mirror(formatted_archive, is_new_archive && !archive.id, file_system, random); });
+    error.run_step([&] {
+      warn_of_unrecorded_detachment(
+          attach_mirror(formatted_archive, is_new_archive && !archive.id, file_system, random));
+    });
     transfer_formatted_paths(archive.mirror->store);
   }
   transfer_formatted_paths(archive.store);

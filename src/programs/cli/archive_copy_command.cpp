@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "archive/backup/archive_copy.h"
+#include "archive/mirror/mirror_administration.h"
 #include "archive/publication/archive.h"
 #include "base/platform/posix_file_system.h"
 #include "base/platform/system_random.h"
@@ -78,6 +79,7 @@ ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
   const auto open_store = [&](ArchiveConfig& config) {
     if (!config.store.starts_with("s3://"))
       config.store = std::filesystem::weakly_canonical(std::filesystem::absolute(config.store));
+    if (config.store == configured.store) config.profile = configured.profile;
     if (config.endpoint.empty()) config.endpoint = configured.endpoint;
     while (config.endpoint.ends_with('/')) config.endpoint.pop_back();
     return open_object_store(config, "copy", file_system, random);
@@ -92,8 +94,13 @@ ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
       options.destination.store == std::filesystem::weakly_canonical(configured.store))
     check_restoring_user(global.load_cluster());
   migrate_archive(source);
-  const ArchiveCopyResult result = copy_archive(
-      source, destination, migrate_archive, options.should_scrub ? CopyMode::kScrub : CopyMode::kIncremental);
+  ArchiveCopyResult result = copy_archive(source, destination, migrate_archive,
+                                          options.should_scrub ? CopyMode::kScrub : CopyMode::kIncremental);
+  try {
+    copy_mirror_role(options.source, source, destination);
+  } catch (const Error& error) {
+    result.errors.emplace_back(error.what());
+  }
   for (const std::string& error : result.errors) fmt::print(stderr, "obt: not copied: {}\n", error);
   if (global.use_json) {
     print_json({{"copied_count", result.copied_count},

@@ -79,7 +79,6 @@ struct ObservedFault {
   std::set<std::string> damaged_logs;
   std::set<std::string> logs_with_lost_order;
   std::set<TransferId> lost_ticket_ids;  // The pulls whose last intact ticket in the store it removed.
-  std::set<std::string> lost_paths;      // Of kPromotion: the pushes that only the former primary had.
 
   bool is_outage() const {  // Whether it makes the node silent.
     using enum FaultType;

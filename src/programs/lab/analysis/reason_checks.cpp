@@ -83,6 +83,8 @@ class ReasonChecker {
         return has_cause(kServiceFaults);
       case kPeerIncompatible:
         return run_.faults.find_fault(kAnyNode, {kKeyChange}, {{}, period.start}) && has_cause({kKeyChange});
+      case kWaitingForRepublication:
+        return run_.faults.find_fault(kObjectStore, {kPromotion}, {{}, period.start});
       case kWaitingForBase:
         return run_.faults.find_fault(kAnyNode, kDestructiveFaults, {{}, period.start});
       case kObjectMissing:
@@ -110,7 +112,6 @@ class ReasonChecker {
     if (problem.kind == "storage_nearly_full") return may_lack_storage(problem.node, problem.start);
     if (problem.kind == "no_second_copy" && may_lack_station_storage(problem.start)) return true;
     if (problem.kind == "streams_await_report" && awaits_silent_gateway(problem)) return true;
-    if (problem.kind == "file_missing" && awaits_republication(problem)) return true;
     if (problem.kind == "data_corrupted" && has_lying_neighbor(problem)) return true;
     if (problem.kind == "crosslink_down" && has_dead_crosslink(problem.node, problem.end)) return true;
     const auto rule = kProblemRules.find(problem.kind);
@@ -123,18 +124,6 @@ class ReasonChecker {
   }
 
  private:
-  // Whether the problem names a file that a promoted mirror lacked, and the fleet has yet to converge.
-  bool awaits_republication(const ObservedProblem& problem) const {
-    const auto has_lost_file = [&](const ObservedFault& fault) {
-      return fault.start <= problem.start &&
-             std::ranges::any_of(fault.lost_paths, [&](const std::string& path) {
-               return problem.message.starts_with(path + " ");
-             });
-    };
-    return run_.faults.find_fault(has_lost_file) &&
-           has_current_fault(kAnyNode, kServiceFaults, {problem.start, problem.end}, problem.orbital_node);
-  }
-
   // Only orbital nodes receive data from neighbors.
   bool has_lying_neighbor(const ObservedProblem& problem) const {
     return run_.is_orbital(problem.node) && run_.faults.find_fault([&](const ObservedFault& fault) {

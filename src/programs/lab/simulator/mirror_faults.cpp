@@ -139,14 +139,13 @@ bool MirrorFaults::replace_primary() {
       replace_simulated_store(context_, disk_, disk_.take_durable_snapshot(kSimulatedMirrorRoot));
   disk_.restore_snapshot(nullptr, kSimulatedMirrorRoot);
   context_.is_store_mounted = true;
-  losses.lost_paths = publications_.handle_promotion(disk_);
+  publications_.handle_promotion(disk_);
   // Only what nobody has confirmed may be lost. So this is no kDiskLoss, which would excuse lost pushes.
   std::erase_if(losses.damaged_logs, [](const std::string& key) { return !key.starts_with(kPullLogsKey); });
   context_.record_fault(FaultType::kStoreError, kObjectStore, 0s);
   ObservedFault& fault = context_.record_fault(FaultType::kPromotion, kObjectStore, 0s);
   fault.damaged_logs = losses.damaged_logs;
   fault.lost_ticket_ids = losses.lost_ticket_ids;
-  fault.lost_paths = losses.lost_paths;
   for (const TransferId& id : losses.lost_ticket_ids) {
     const std::optional<std::size_t> row_index = context_.find_row_index(id);
     if (!row_index || context_.scenario.transfers[*row_index].ordered_by == kNoNode ||

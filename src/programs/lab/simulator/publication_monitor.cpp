@@ -80,8 +80,7 @@ void PublicationMonitor::audit_release(const SimulatedNode& node, const Transfer
     audit_path(mirror_root_ / file.path.lexically_relative(context_.cluster.archive.store));
 }
 
-std::set<std::string> PublicationMonitor::handle_promotion(SimulatedFileSystem& store_disk) {
-  std::set<std::string> lost_paths;
+void PublicationMonitor::handle_promotion(SimulatedFileSystem& store_disk) {
   is_primary_audited_ = true;
   std::vector<ObservedFile>& files = context_.observation.files;
   for (std::size_t index = files.size(); index-- > 0;) {
@@ -90,7 +89,6 @@ std::set<std::string> PublicationMonitor::handle_promotion(SimulatedFileSystem& 
     if (was_deleted(file.path) && has_simulated_commit(store_disk, context_.cluster.archive.store, file.path))
       continue;
     spdlog::info("the promoted store lacks {}", file.path);
-    lost_paths.insert(file.path);
     recorded_files_.erase({file.path, file.sha256});
     std::erase_if(present_files_, [&](const PresentFile& present) { return present.file_index == index; });
     for (PresentFile& present : present_files_) present.file_index -= present.file_index > index;
@@ -98,7 +96,6 @@ std::set<std::string> PublicationMonitor::handle_promotion(SimulatedFileSystem& 
   }
   std::erase_if(unaudited_pushes_,
                 [&](const auto& entry) { return !store_disk.take_snapshot(entry.second.path); });
-  return lost_paths;
 }
 
 void PublicationMonitor::delete_pulled_files() {

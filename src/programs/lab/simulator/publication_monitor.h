@@ -23,7 +23,7 @@ class PublicationMonitor {
   void skip_primary_audits() { is_primary_audited_ = false; }             // Until handle_promotion().
   // The checks treat the pushes that the promoted store lacks as if they had never been published.
   // Returns their paths.
-  std::set<std::string> handle_promotion(SimulatedFileSystem& store_disk);
+  void handle_promotion(SimulatedFileSystem& store_disk);
   void verify_files();  // Sets ObservedFile::is_intact_at_end.
   bool was_restored(NodeId node, std::size_t row_index) const {
     return restored_rows_.contains({node, row_index});

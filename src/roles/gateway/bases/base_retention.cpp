@@ -20,9 +20,10 @@ bool has_sequence_number(const TransferStatus& status) {
 
 // A query for `failed` scans every pending transfer, so the other queries ask for final states only.
 std::vector<TransferStatus> list_missing_files(const Catalog& catalog, CatalogQuery query) {
-  if (catalog.get_missing_count() == 0) return {};
+  std::vector<TransferStatus> files = catalog.list_unmirrored_pushes(query);
   query.states = {TransferState::kFailed};
-  std::vector<TransferStatus> files = catalog.list_statuses(query).statuses;
+  if (catalog.get_missing_count() > 0)
+    std::ranges::move(catalog.list_statuses(query).statuses, std::back_inserter(files));
   std::erase_if(files, std::not_fn(has_sequence_number));
   return files;
 }

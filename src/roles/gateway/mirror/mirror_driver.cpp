@@ -11,6 +11,7 @@ namespace obt {
 namespace {
 
 constexpr Duration kMirrorTickInterval = 1s;
+constexpr Duration kFailureNoticeLifetime = 3s;
 constexpr Duration kVerificationInterval = 10s;
 constexpr Duration kFirstCopyRetryDelay = 20ms;
 constexpr Duration kMaximumCopyRetryDelay = 1s;
@@ -49,10 +50,12 @@ MirrorDriver::MirrorDriver(const RoleServices& services, std::shared_ptr<Guarded
                            const SummaryTable& summaries, PullLogLookup get_pull_log_key)
     : context_(services.agent.context),
       peers_(services.agent.peers),
+      router_(services.agent.router),
       monitor_(*services.archive_monitor),
       get_pull_log_key_(std::move(get_pull_log_key)),
       supervisor_(services, std::move(primary)),
       lag_reporter_(context_, summaries) {
+  router_.add_handler<MirrorFailureNotice>(std::bind_front(&MirrorDriver::handle_failure_notice, this));
   tick_timer_.arm_after(0s);
 }
 
@@ -144,6 +147,7 @@ void MirrorDriver::handle_tick() {
   if (is_required()) {
     follow_receipts();
     verify_next_log();
+    announce_failure();
     const std::optional<std::string> outage = supervisor_.find_outage();
     for (auto& [log_key, log] : logs_) {
       fail_commands(log, outage.value_or(fmt::format("it is behind in {}", log_key)),
@@ -155,6 +159,30 @@ void MirrorDriver::handle_tick() {
     end_all_requests();
   }
   update_lag_problems();
+}
+
+void MirrorDriver::announce_failure() {
+  const auto is_failing = [](const auto& entry) {
+    return entry.second.error && entry.first.starts_with(kPublicationLogsKey);
+  };
+  if (std::ranges::none_of(logs_, is_failing)) return;
+  for (const NodeId gateway : peers_.get_open_gateways())
+    router_.send_message(gateway, MirrorFailureNotice{supervisor_.get_primary_state().attachment_id});
+}
+
+void MirrorDriver::handle_failure_notice(const MessageOrigin& origin, const MirrorFailureNotice& notice) {
+  if (context_.is_gateway(origin.node) &&
+      notice.attachment_id == supervisor_.get_primary_state().attachment_id)
+    failure_expiry_times_[origin.node] = context_.get_time() + kFailureNoticeLifetime;
+}
+
+// Only the owner copies a publication log, so that each file is sent once. While the owner's copies fail, a
+// gateway whose command waits for the log copies it too, and thus learns the cause.
+bool MirrorDriver::should_copy_log(NodeId orbital_node, bool is_awaited) const {
+  if (!context_.is_orbital(orbital_node)) return true;
+  const NodeId owner = peers_.select_gateway(orbital_node);
+  return owner == context_.self || (is_awaited && failure_expiry_times_.contains(owner) &&
+                                    context_.get_time() < failure_expiry_times_.at(owner));
 }
 
 // A new epoch may have shortened the logs, so the requests of the previous one end.
@@ -209,8 +237,8 @@ void MirrorDriver::start_job(const std::string& log_key) {
   log.is_queued = false;
   log.is_running = true;
   log.last_attempt_time = context_.get_time();
-  const bool may_copy = !log_key.starts_with(kPublicationLogsKey) || !context_.is_orbital(log.orbital_node) ||
-                        peers_.select_gateway(log.orbital_node) == context_.self;
+  const bool may_copy = !log_key.starts_with(kPublicationLogsKey) ||
+                        should_copy_log(log.orbital_node, log.mirrored_index < log.awaited_index);
   const auto job = std::make_shared<Job>(
       Job{mirror_,
           epoch_,
@@ -292,15 +320,22 @@ void MirrorDriver::finish_job(const Job& job, const std::optional<Error>& error)
 // The log of a former name has no owner that follows it.
 void MirrorDriver::follow_awaited_logs(Log& waiting_log,
                                        const std::map<std::string, std::uint64_t>& awaited_ends) {
+  const auto has_command = [&] {
+    return std::ranges::any_of(std::views::values(waiting_log.requests),
+                               [](const Request& request) { return request.completion != nullptr; });
+  };
   for (const auto& [log_key, end_index] : awaited_ends) {
     const auto node =
         std::ranges::find(context_.cluster.nodes, Path(log_key).filename().native(), &NodeConfig::name);
     const NodeId orbital_node = node == context_.cluster.nodes.end() ? kNoNode : node->id;
-    if (context_.is_orbital(orbital_node) && peers_.select_gateway(orbital_node) != context_.self) continue;
-    raise_target(log_key, end_index, orbital_node);
-    // A deletion ends the error of the file that it names, so only a later failure counts.
-    if (const Log& log = logs_.at(log_key); log.error)
-      fail_commands(waiting_log, log.error->what(), log.last_attempt_time - kMaximumCopyRetryDelay);
+    if (should_copy_log(orbital_node, has_command())) {
+      raise_target(log_key, end_index, orbital_node);
+      // A deletion ends the error of the file that it names, so only a later failure counts.
+      if (const Log& log = logs_.at(log_key); log.error)
+        fail_commands(waiting_log, log.error->what(), log.last_attempt_time - kMaximumCopyRetryDelay);
+    }
+    // Two gateways that kept copying one file could fill a mirror that has space for it.
+    if (logs_.contains(log_key)) logs_.at(log_key).awaited_index = has_command() ? end_index : 0;
   }
 }
 
@@ -321,7 +356,7 @@ void MirrorDriver::end_all_requests() {
   std::optional<Error> error;
   if (is_required()) error = Error(ErrorCode::kUnavailable, "the archive has begun a new epoch");
   for (auto& [log_key, log] : logs_) {
-    log.target_index = 0;
+    log.target_index = log.awaited_index = 0;
     log.error.reset();
     for (const auto& [number, request] : std::exchange(log.requests, {})) {
       context_.loop.schedule_callback(context_.get_time(), [error, request = request] {

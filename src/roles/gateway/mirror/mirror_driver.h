@@ -10,6 +10,14 @@
 
 namespace obt {
 
+// From a gateway to the others, every second while its copy of a publication log fails.
+struct MirrorFailureNotice {
+  static constexpr MessageType kType = MessageType::kMirrorFailureNotice;
+  std::uint64_t attachment_id = 0;
+
+  OBT_FIELDS(attachment_id)
+};
+
 class MirrorDriver {
  public:
   using PullLogLookup = std::function<std::string(NodeId orbital_node)>;
@@ -50,6 +58,7 @@ class MirrorDriver {
   struct Log {
     NodeId orbital_node = kNoNode;  // Its owner copies a publication log.
     std::uint64_t target_index = 0;
+    std::uint64_t awaited_index = 0;  // A command on this gateway waits for the records before it.
     std::optional<std::uint64_t> mirrored_index;  // nullopt until a job has found it.
     std::map<std::uint64_t, Request> requests;    // By a number that ascends with their arrival.
     bool is_queued = false;
@@ -65,6 +74,9 @@ class MirrorDriver {
   struct Job;
 
   void handle_tick();
+  void announce_failure();
+  void handle_failure_notice(const MessageOrigin& origin, const MirrorFailureNotice& notice);
+  bool should_copy_log(NodeId orbital_node, bool is_awaited) const;
   void follow_receipts();
   void verify_next_log();
   void reset_outdated_indices();
@@ -82,6 +94,7 @@ class MirrorDriver {
 
   const NodeContext& context_;
   const PeerTable& peers_;
+  MessageRouter& router_;
   const ArchiveMonitor& monitor_;
   const PullLogLookup get_pull_log_key_;
   MirrorSupervisor supervisor_;
@@ -90,6 +103,7 @@ class MirrorDriver {
   std::uint64_t epoch_ = 0;
   std::atomic<std::shared_ptr<StoreMirror>> working_mirror_;  // For other threads.
   std::map<std::string, Log> logs_;
+  std::map<NodeId, MonotonicTime> failure_expiry_times_;  // Of the other gateways' notices.
   std::uint64_t request_count_ = 0;
   std::deque<std::string> publication_queue_;
   std::deque<std::string> record_queue_;  // These logs have no large files to wait for.

@@ -79,7 +79,7 @@ void MirrorSupervisor::open_mirror() {
     return;
   if (mirror_) std::exchange(mirror_, nullptr)->cancel_copies();
   opening_error_.reset();
-  if (!config.mirror || attachment_id == 0) return;
+  if (!config.mirror) return;
   last_poll_ = {};
   last_poll_time_.reset();
   next_pass_time_ = {};
@@ -135,8 +135,11 @@ void MirrorSupervisor::start_poll() {
   const auto result =
       std::make_shared<PollResult>(PollResult{.has_acknowledged = last_poll_.has_acknowledged,
                                               .has_cleaned = !std::exchange(is_cleanup_due_, false)});
+  // The mirror of a primary that was rolled back is the better copy, until an operator accepts that primary.
+  const bool can_confirm = monitor_.get_failed_receipts().empty();
   context_.loop.submit_work(
-      WorkLane::kRequest, [this, mirror = mirror_, result] { poll_mirror(*mirror, *result); },
+      WorkLane::kRequest,
+      [this, mirror = mirror_, can_confirm, result] { poll_mirror(*mirror, can_confirm, *result); },
       [this, mirror = mirror_, result](const std::optional<Error>& error) {
         poll_start_time_.reset();
         if (mirror != mirror_) return;
@@ -146,14 +149,11 @@ void MirrorSupervisor::start_poll() {
       });
 }
 
-void MirrorSupervisor::poll_mirror(StoreMirror& mirror, PollResult& result) const {
+void MirrorSupervisor::poll_mirror(StoreMirror& mirror, bool can_confirm, PollResult& result) const {
   const MirrorState primary_state = get_primary_state();
   if (primary_state.attachment_id != mirror.get_attachment_id()) return;
   if (!primary_state.is_attached()) {
-    const MirrorState state = mirror.read_state();
-    if (primary_state.role == MirrorRole::kUnmirrored && state.is_following() &&
-        state.attachment_id == primary_state.attachment_id)
-      mirror.change_role(state, MirrorRole::kDetached);
+    if (can_confirm) mirror.detach_unused_mirror(primary_states_);
     return;
   }
   try {

@@ -17,7 +17,7 @@ class MirrorSupervisor {
   void handle_tick();  // Call it every second.
   void cancel_copies();
 
-  // Null unless the cluster file names a mirror, and the primary has one.
+  // Null unless the cluster file names a mirror.
   const std::shared_ptr<StoreMirror>& get_mirror() const { return mirror_; }
   MirrorState get_primary_state() const { return primary_states_.get_state(); }
   // The gateway that copies what belongs to no orbital node.
@@ -38,7 +38,7 @@ class MirrorSupervisor {
   void open_mirror();
   bool is_poll_due() const;
   void start_poll();
-  void poll_mirror(StoreMirror& mirror, PollResult& result) const;  // On a worker thread.
+  void poll_mirror(StoreMirror& mirror, bool can_confirm, PollResult& result) const;  // On a worker thread.
   void start_pass();
   void fill_mirror(const MirrorState& primary_state);
   void complete_mirror();

@@ -422,7 +422,7 @@ void ShardServer::run_lookup(const Manifest& request, Lookup& lookup) const {
   }
   lookup.content = request.content ? request.content : find_content(request);
   const std::optional<RestorePath> path = parse_restore_request(request.name);
-  if (!lookup.content && path && !get_published_files().find_push(*path))
+  if (!lookup.content && path && get_published_files().is_unknown_push(*path))
     lookup.state = LookupState::kUnknownPush;
 }
 

@@ -1,6 +1,7 @@
 #include "roles/gateway/push/publication_driver.h"
 
 #include "archive/publication/node_publisher.h"
+#include "archive/status/status_text.h"
 #include "format/manifest/payload_secrets.h"
 
 namespace obt {
@@ -33,7 +34,10 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
                }),
       // handle_outcome() does not report a missing file of a former name, whose copy may be here already.
       recovery_(context, monitor, catalog, archive.get_object_store(), *publisher_,
-                [this] { entry_scan_.start(); }),
+                [this] {
+                  entry_scan_.start();
+                  tracking_job_.schedule_attempt();
+                }),
       release_gate_(context, ledger, catalog, statuses, monitor, mirror, archive.get_object_store(),
                     std::bind_front(&PublicationDriver::handle_file_state, this)) {}
 
@@ -131,6 +135,29 @@ void PublicationDriver::abandon_predecessors(CustodyEntry& entry) {
 void PublicationDriver::handle_ownership_change() {
   track_missing_pushes();
   entry_scan_.start();
+  if (catalog_.get_unmirrored_count() > 0) tracking_job_.schedule_attempt();
+}
+
+// An entry makes the owner ask for the copies of an unmirrored push, and so notice if none remains.
+JobAttempt PublicationDriver::prepare_unmirrored_tracking() {
+  if (!monitor_.is_promotion_epoch()) return {};
+  const auto ids = std::make_shared<std::vector<TransferId>>();
+  const auto track_pushes = [this, ids] {
+    for (const TransferId& id : *ids) {
+      const std::optional<TransferStatus> push = catalog_.find_status(id);
+      if (!push || !is_unmirrored(*push) || !is_owner(push->orbital_node)) continue;
+      ledger_.ensure_entry(id, push->orbital_node, Direction::kPush);
+      request_release(id);
+    }
+  };
+  return {[this, ids] {
+            catalog_.visit_statuses(
+                [&](const TransferStatus& push) {
+                  if (is_unmirrored(push)) ids->push_back(push.id);
+                },
+                {.direction = Direction::kPush, .states = {TransferState::kQueued}});
+          },
+          [this, ids, track_pushes] { catalog_.load_statuses(*ids, track_pushes); }};
 }
 
 void PublicationDriver::track_missing_pushes() {
@@ -376,7 +403,11 @@ void PublicationDriver::handle_file_state(const StoredFileState& state) {
 }
 
 void PublicationDriver::republish_lost_file(CustodyEntry& entry) {
-  if (failures_.find_failure(entry.id)) return release_push(entry.id);  // No complete copy remains.
+  if (failures_.find_failure(entry.id)) {  // No complete copy remains.
+    if (const auto push = catalog_.find_status(entry.id); push && is_unmirrored(*push))
+      catalog_.amend_status(copy_with_missing_flag(*push, true));
+    return release_push(entry.id);
+  }
   // A push that the promoted mirror lacked was never released, so even a part of it may count as a copy.
   if (is_owner(entry.orbital_node) || ledger_.has_whole_payload(entry) || monitor_.is_promotion_epoch())
     return submit_to_publisher(entry);

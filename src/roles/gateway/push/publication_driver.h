@@ -98,6 +98,7 @@ class PublicationDriver final : private PublisherClient {
   void update_missing_push(CustodyEntry& entry);
   void track_missing_push(const TransferId& id);
   void track_missing_pushes();
+  JobAttempt prepare_unmirrored_tracking();
   void abandon_missing_push(const TransferId& id);
   void track_lost_predecessor(const CustodyEntry& entry);
   void supply_failed_pushes(const CustodyEntry& source);
@@ -125,6 +126,11 @@ class PublicationDriver final : private PublisherClient {
   ReleaseGate release_gate_;
   std::set<std::pair<Sha256Digest, TransferId>> failed_pushes_;
   std::set<NodeId> outdated_nodes_;
+  RetriedJob tracking_job_{
+      context_.loop,
+      context_.problems,
+      {.subject = "unmirrored pushes", .action = "list the pushes that the mirror lacked"},
+      [this] { return prepare_unmirrored_tracking(); }};
   Timer missing_push_timer_{context_.loop, [this] { track_missing_pushes(); }};
   Timer read_timer_{context_.loop, [this] {
                       for (const NodeId node : std::exchange(outdated_nodes_, {})) read_log(node);
