@@ -32,7 +32,8 @@ class Monitor:
         states = {transfer_id: self.get_state(transfer_id) for transfer_id in self.known_times.copy()}
         return {transfer_id: state for transfer_id, state in states.items() if state not in FINAL_STATES}
 
-    def poll_statuses(self) -> None:
+    def poll_statuses(self, is_last_poll: bool) -> None:
+        """A list with a `warning` may omit transfers, unless it is the last one."""
         expected_ids = set(self.known_times.copy())
         start_time = time.time()
         reply = self.fleet.send_request(self.observer, "GET", "/v1/status", node=self.orbital_node, limit=0)
@@ -46,7 +47,7 @@ class Monitor:
                 self.recorder.write_record(
                     "status", observer=self.observer, reason=transfer["reason"], **status
                 )
-        for transfer_id in expected_ids:
+        for transfer_id in expected_ids if is_last_poll or not reply.get("warning") else ():
             self.statuses.pop(transfer_id, None)
             known_time = self.known_times.pop(transfer_id)
             self.recorder.write_record(
@@ -82,7 +83,7 @@ class Monitor:
         while not is_stopped:
             is_stopped = stop_event.wait(POLL_INTERVAL_SECONDS)
             try:
-                self.poll_statuses()
+                self.poll_statuses(is_last_poll=is_stopped)
                 self.poll_events()
                 self.is_reachable = True
             except UnavailableError:

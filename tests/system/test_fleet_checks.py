@@ -12,6 +12,7 @@ from unittest.mock import Mock
 import fleet_checks
 import pytest
 from fleet_history import History
+from fleet_monitor import Monitor
 from fleet_records import group_records, read_records
 from fleet_stores import DirectoryStore
 from lab_support import OBT, REPOSITORY
@@ -137,6 +138,20 @@ MUTATIONS = [
 
 def test_valid_record_has_no_violation():
     assert find_violations(create_history(create_valid_records())) == []
+
+
+@pytest.mark.parametrize(
+    ("warning", "is_last_poll", "expected_ids"),
+    [(None, False, ["first"]), ("no owner", False, []), ("no owner", True, ["first"])],
+)
+def test_only_a_warning_before_the_last_poll_excuses_an_omission(warning, is_last_poll, expected_ids):
+    reply = {"transfers": [], "time": "2027-01-08T12:00:00Z", "warning": warning}
+    monitor = Monitor(Mock(send_request=Mock(return_value=reply)), "archive", "sat", Mock())
+    monitor.known_times["first"] = 1
+    monitor.poll_statuses(is_last_poll)
+    calls = monitor.recorder.write_record.call_args_list
+    assert [call.kwargs["id"] for call in calls if call.args == ("unlisted",)] == expected_ids
+    assert ("first" in monitor.known_times) == (not expected_ids)
 
 
 def test_every_check_has_a_mutation():
