@@ -111,7 +111,7 @@ class CustodyStore {
   virtual void write_fragment(Fragment fragment, std::function<void(WriteOutcome)> callback) = 0;
   // Repairs corrupt and unreadable segments where it can. Otherwise it drops them from the durable ranges and
   // returns nullopt, as it does for a range that was released or whose file cannot be opened.
-  // `transform` runs on the thread that has read an intact fragment from the local disk. It may throw.
+  // `transform` runs on the thread that reads the local disk. It must throw if the data fails its checksums.
   virtual void read_fragment(const TransferId& id, Range range,
                              std::function<void(std::optional<Fragment>)> callback,
                              FragmentTransform transform = nullptr) = 0;

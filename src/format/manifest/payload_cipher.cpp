@@ -9,25 +9,35 @@ namespace obt {
 PayloadCipher::PayloadCipher(const PayloadSecret& secret, const Sha256Digest& payload_sha256)
     : cipher_(compute_keyed_hash<Aes256Ctr::Key>(secret, {as_bytes("obt payload key 1"), payload_sha256})) {}
 
+// Without stored checksums, a copy of the plaintext is the reference: comparing it is faster than two CRCs.
 void PayloadCipher::encrypt_fragment(Fragment& fragment) const {
   OBT_CHECK(!fragment.descriptor.is_encrypted);
-  if (fragment.checksums.empty()) fragment.checksums = compute_segment_checksums(fragment);
+  const Fragment original = fragment;  // Shares the data.
+  const bool has_checksums = !original.checksums.empty();
+  fragment.checksums.resize(fragment.count_segments());
   transform_chain_states(fragment);
-  const Buffer scratch = Buffer::allocate(fragment.get_segment_range(0).size());
+  const Buffer scratch = Buffer::allocate(2 * fragment.get_segment_range(0).size());
   for (std::size_t index = 0; index < fragment.checksums.size(); ++index) {
     const Range range = fragment.get_segment_range(index);
     const MutableByteView segment = fragment.get_bytes(range);
     const MutableByteView decrypted = scratch.get_view().first(range.size());
+    const MutableByteView plaintext = scratch.get_view().last(range.size());
     const ChainState& begin_state = fragment.get_state_at(range.begin);
     const ChainState& end_state = fragment.get_state_at(range.end);
+    if (!has_checksums) std::copy_n(segment.data(), segment.size(), plaintext.data());
     transform_segment(end_state, segment, segment);
-    const std::uint32_t plaintext_checksum =
-        std::exchange(fragment.checksums[index],
-                      compute_segment_checksum(range.begin, begin_state, end_state, compute_crc32c(segment)));
+    fragment.checksums[index] =
+        compute_segment_checksum(range.begin, begin_state, end_state, compute_crc32c(segment));
     transform_segment(end_state, segment, decrypted);
-    if (compute_segment_checksum(range.begin, transform_chain_state(range.begin, begin_state),
-                                 transform_chain_state(range.end, end_state),
-                                 compute_crc32c(decrypted)) != plaintext_checksum) {
+    const ChainState decrypted_begin_state = transform_chain_state(range.begin, begin_state);
+    const ChainState decrypted_end_state = transform_chain_state(range.end, end_state);
+    const bool is_intact =
+        has_checksums ? compute_segment_checksum(range.begin, decrypted_begin_state, decrypted_end_state,
+                                                 compute_crc32c(decrypted)) == original.checksums.at(index)
+                      : as_text(decrypted) == as_text(plaintext) &&
+                            decrypted_begin_state == original.get_state_at(range.begin) &&
+                            decrypted_end_state == original.get_state_at(range.end);
+    if (!is_intact) {
       throw Error(ErrorCode::kIo, "the segment at offset {} of payload {} changed in memory", range.begin,
                   to_string(fragment.descriptor.id));
     }

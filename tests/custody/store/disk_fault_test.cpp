@@ -4,6 +4,7 @@
 #include "base/core/block_io.h"
 #include "custody/store/payload/stored_extents.h"
 #include "custody/store/store_process.h"
+#include "format/manifest/payload_cipher.h"
 
 namespace obt {
 namespace {
@@ -74,6 +75,34 @@ TEST(DiskFaultTest, DropsOnlyTheSegmentsThatCannotBeRepaired) {
       process.scheduler.run_for(1s);
       EXPECT_TRUE(process.can_read(payload, payload.get_range()));
     }
+  }
+}
+
+TEST(DiskFaultTest, AnEncryptingReadRepairsOrDropsCorruptSegments) {
+  const PayloadCipher cipher({1}, {2});
+  for (const std::uint64_t size : {kInlinePayloadBytes, kFilePayloadBytes}) {
+    SimulatedFileSystem disk;
+    StoreProcess process(disk);
+    const Fragment payload = generate_payload(1, size);
+    const TransferId id = payload.descriptor.id;
+    process.ingest_payload(payload);
+    const auto read_encrypted = [&] {
+      return process.wait_for_result<std::optional<Fragment>>([&](auto callback) {
+        process.store->read_fragment(id, {0, size}, callback,
+                                     std::bind_front(&PayloadCipher::encrypt_fragment, cipher));
+      });
+    };
+    Fragment expected = generate_payload(1, size);
+    cipher.encrypt_fragment(expected);
+
+    flip_payload_bit(disk, size - 1);
+    const Fragment repaired = read_encrypted().value();
+    EXPECT_TRUE(as_text(repaired.data.get_view()) == as_text(expected.data.get_view())) << "size=" << size;
+    EXPECT_EQ(repaired.checksums, expected.checksums);
+
+    for (std::uint64_t index = 0; index < 4; ++index) flip_payload_bit(disk, index * kSegment);
+    EXPECT_FALSE(read_encrypted());
+    EXPECT_EQ(process.store->get_durable_ranges(id), IntervalSet(Range{4 * kSegment, size}));
   }
 }
 

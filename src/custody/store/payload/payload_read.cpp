@@ -4,8 +4,7 @@ namespace obt {
 
 void PayloadRead::read_segments(const FragmentTransform& transform) {
   try {
-    PayloadStorage::CheckedFragment checked = payload_->storage->read_checked_fragment(range_);
-    if (checked.corrupt_ranges.empty() && transform) transform(checked.fragment);
+    PayloadStorage::CheckedFragment checked = payload_->storage->read_checked_fragment(range_, transform);
     if (checked.corrupt_ranges.empty()) fragment_ = std::move(checked.fragment);
     damage_ = {std::move(checked.corrupt_ranges), std::move(checked.cause)};
   } catch (const Error& error) {

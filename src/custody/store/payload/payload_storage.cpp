@@ -4,14 +4,32 @@
 
 namespace obt {
 
-PayloadStorage::CheckedFragment PayloadStorage::read_checked_fragment(Range range) {
+PayloadStorage::CheckedFragment PayloadStorage::read_checked_fragment(Range range,
+                                                                      const FragmentTransform& transform) {
   if (!is_valid_fragment_range(descriptor_, range)) {
     throw Error(ErrorCode::kInvalidArgument, "range [{}, {}) is not whole segments of payload {}",
                 range.begin, range.end, to_string(descriptor_.id));
   }
+  if (auto transformed = transform ? try_transform_range(range, transform) : std::nullopt)
+    return *std::move(transformed);
   CheckedFragment checked = check_segments(range, read_segments(range));
   if (!checked.corrupt_ranges.empty()) checked = check_segments(range, recover_segments(range));
   if (!checked.corrupt_ranges.empty() && has_parity_) repair_fragment(checked);
+  if (checked.corrupt_ranges.empty() && transform) transform(checked.fragment);
+  return checked;
+}
+
+// `transform` verifies the data, which saves a pass over it. After any failure the caller reads it again, to
+// locate and repair the damage.
+std::optional<PayloadStorage::CheckedFragment> PayloadStorage::try_transform_range(
+    Range range, const FragmentTransform& transform) {
+  CheckedFragment checked = check_segments(range, read_segments(range), /*checks_data=*/false);
+  if (!checked.corrupt_ranges.empty()) return std::nullopt;
+  try {
+    transform(checked.fragment);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
   return checked;
 }
 
@@ -21,7 +39,8 @@ Range PayloadStorage::get_stripe(std::uint64_t offset) const {
   return {begin, std::min(begin + stripe_bytes, descriptor_.size_bytes)};
 }
 
-PayloadStorage::CheckedFragment PayloadStorage::check_segments(Range range, RawSegments raw) const {
+PayloadStorage::CheckedFragment PayloadStorage::check_segments(Range range, RawSegments raw,
+                                                               bool checks_data) const {
   const std::uint32_t segment_bytes = descriptor_.segment_bytes;
   CheckedFragment checked{{.descriptor = descriptor_, .offset = range.begin, .data = raw.data}};
   bool was_record_valid = false;
@@ -35,7 +54,7 @@ PayloadStorage::CheckedFragment PayloadStorage::check_segments(Range range, RawS
     if (is_record_valid && follows_valid_record && raw.records[index - 1].end_state != record.begin_state) {
       checked.corrupt_ranges.add_range({offset - segment_bytes, segment_range.end});  // The chain breaks.
     } else if (!is_record_valid || !raw.is_readable(segment_range) ||
-               compute_crc32c(segment) != record.data_crc) {
+               (checks_data && compute_crc32c(segment) != record.data_crc)) {
       checked.corrupt_ranges.add_range(segment_range);
     }
     if (index > 0) checked.fragment.inner_states.push_back(record.begin_state);

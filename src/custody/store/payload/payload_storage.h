@@ -26,7 +26,8 @@ class PayloadStorage : public PayloadReader {
   const PayloadDescriptor& get_descriptor() const { return descriptor_; }
   bool has_parity() const { return has_parity_; }
   Range get_stripe(std::uint64_t offset) const;  // The one that contains `offset`.
-  CheckedFragment read_checked_fragment(Range range);
+  // `transform` is applied to an intact fragment. See CustodyStore::read_fragment().
+  CheckedFragment read_checked_fragment(Range range, const FragmentTransform& transform = nullptr);
   Fragment read_fragment(Range range) final;
   bool take_repair_flag() {
     return has_repaired_.exchange(false);
@@ -52,7 +53,8 @@ class PayloadStorage : public PayloadReader {
   virtual void overwrite_segment(std::uint64_t offset, ByteView segment) = 0;
 
  private:
-  CheckedFragment check_segments(Range range, RawSegments raw) const;
+  CheckedFragment check_segments(Range range, RawSegments raw, bool checks_data = true) const;
+  std::optional<CheckedFragment> try_transform_range(Range range, const FragmentTransform& transform);
   // Returns the stripe's corrupt segments, repaired, by offset; none if they cannot all be repaired.
   std::map<std::uint64_t, Bytes> repair_stripe(Range stripe);
   std::vector<StripeParity::Erasure> subtract_intact_segments(Range stripe, StripeParity& parity);
