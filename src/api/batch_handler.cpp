@@ -1,4 +1,6 @@
 // Submits many small transfers in order, so that they share disk syncs instead of waiting for one each.
+#include <deque>
+
 #include "api/submission_steps.h"
 #include "base/core/parallel_jobs.h"
 #include "format/content/containers/input_stream.h"
@@ -12,6 +14,9 @@ constexpr std::uint64_t kMaximumBatchBodyBytes = 8 * kMebibyte;
 constexpr std::size_t kMaximumItemCount = 20'000;
 constexpr int kMaximumKeysPerItem = 32;
 constexpr int kLookupThreadCount = 32;  // A lookup's time is the latency of the store.
+// Consecutive small pushes share their calls of the engine. See journal/small-pushes.md.
+constexpr std::size_t kMaximumGroupedPushCount = 64;
+constexpr std::uint64_t kMaximumGroupedPushBytes = 16 * kKibibyte;
 
 struct BatchItem {
   Submission submission;
@@ -53,39 +58,64 @@ struct ReplyList : std::enable_shared_from_this<ReplyList> {
   }
 
   // Each call of the engine starts with this, so that a commit takes no call of its own.
-  void commit_written_push(Engine& engine) {
-    const std::shared_ptr<PushWriter> writer = std::exchange(written_push, nullptr);
-    if (!writer) return;
-    apply_operation(engine, [&](Engine&, const auto& callback) { engine.commit_push(writer, callback); });
-    if (*has_failed) engine.cancel_push(writer);
+  void commit_written_pushes(Engine& engine) {
+    for (const std::shared_ptr<PushWriter>& writer : std::exchange(written_pushes, {})) {
+      apply_operation(engine, [&](Engine&, const auto& callback) { engine.commit_push(writer, callback); });
+      if (*has_failed) engine.cancel_push(writer);
+    }
   }
 
   // Returns nullopt if the batch has failed.
   std::optional<PushStart> begin_push(NodeRuntime& node, const Submission& submission) {
     node.get_catalog().load_idempotency_key(submission.idempotency_key);
     return node.call_engine<std::optional<PushStart>>([&](Engine& engine, const auto& callback) {
-      commit_written_push(engine);
+      commit_written_pushes(engine);
       *has_failed ? callback(std::nullopt) : engine.begin_push(submission, callback);
+    });
+  }
+
+  // Begins as many of `items` as have storage at once. It stops at an error, which begin_push() then reports.
+  void begin_further_pushes(NodeRuntime& node, std::span<const BatchItem> items) {
+    if (items.empty()) return;
+    node.run_on_engine([&](Engine& engine) {
+      try {
+        for (const BatchItem& item : items) {
+          std::shared_ptr<PushWriter> writer = engine.try_begin_push(item.submission);
+          if (!writer) return;
+          begun_pushes.push_back(std::move(writer));
+        }
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+      }
+    });
+  }
+
+  void cancel_begun_pushes(NodeRuntime& node) {
+    if (begun_pushes.empty()) return;
+    node.run_on_engine([this](Engine& engine) {
+      for (const std::shared_ptr<PushWriter>& writer : std::exchange(begun_pushes, {}))
+        engine.cancel_push(writer);
     });
   }
 
   // These two return has_failed.
   bool run_operation(NodeRuntime& node, const Operation& operation) {
     return node.call_engine<bool>([&](Engine& engine, const auto& return_result) {
-      commit_written_push(engine);
+      commit_written_pushes(engine);
       apply_operation(engine, operation);
       return_result(*has_failed);
     });
   }
   bool wait_until_complete(NodeRuntime& node) {
     return node.call_engine<bool>([this](Engine& engine, const auto& callback) {
-      commit_written_push(engine);
+      commit_written_pushes(engine);
       if (pending_count == 0) return callback(*has_failed);
       completion_callback = callback;
     });
   }
 
-  std::shared_ptr<PushWriter> written_push;  // The request's thread sets it between two calls of the engine.
+  // The request's thread changes these two between calls of the engine.
+  std::deque<std::shared_ptr<PushWriter>> begun_pushes;  // Of the next items.
+  std::vector<std::shared_ptr<PushWriter>> written_pushes;
   std::vector<Reply> replies;
   std::shared_ptr<bool> has_failed = std::make_shared<bool>();
   std::size_t pending_count = 0;
@@ -147,10 +177,25 @@ void check_reply(const BatchItem& item, const TransferStatus& status) {
                : check_pull_reply(status, item.submission);
 }
 
-// Returns without waiting for the reply. Returns whether the item may have been refused.
-bool submit_item(const ApiCall& call, const BatchItem& item, ReplyList& replies) {
-  const bool may_miss_deadline =
-      item.submission.deadline && item.submission.if_infeasible == InfeasiblePolicy::kRefuse;
+bool may_miss_deadline(const Submission& submission) {
+  return submission.deadline && submission.if_infeasible == InfeasiblePolicy::kRefuse;
+}
+
+// The leading pushes of `items` whose admission does not depend on the commits of their predecessors.
+std::span<const BatchItem> select_grouped_pushes(const Catalog& catalog, std::span<const BatchItem> items) {
+  items = items.first(std::min(items.size(), kMaximumGroupedPushCount - 1));
+  const auto can_join_group = [&](const BatchItem& item) {
+    const Submission& submission = item.submission;
+    return item.content && item.content->size() <= kMaximumGroupedPushBytes &&
+           !may_miss_deadline(submission) && submission.keep_latest == 0 &&
+           (submission.idempotency_key.empty() || !read_key_holder(catalog, submission.idempotency_key));
+  };
+  return {items.begin(), std::ranges::find_if_not(items, can_join_group)};
+}
+
+// Submits the first of `items`, without waiting for the reply. Returns whether it may have been refused.
+bool submit_first_item(const ApiCall& call, std::span<const BatchItem> items, ReplyList& replies) {
+  const BatchItem& item = items.front();
   if (!item.content) {
     // The catalog's memory may not hold the transfers of all items at once.
     if (call.node.get_self().role == Role::kOrbital) {
@@ -159,18 +204,23 @@ bool submit_item(const ApiCall& call, const BatchItem& item, ReplyList& replies)
     }
     return replies.run_operation(call.node, [&](Engine& engine, const auto& callback) {
       engine.submit_pull(item.destination, item.submission, callback, callback);
-    }) || may_miss_deadline;
+    }) || may_miss_deadline(item.submission);
   }
-  const std::optional<PushStart> start = replies.begin_push(call.node, item.submission);
-  if (!start) return true;
-  if (const auto* status = std::get_if<TransferStatus>(&*start)) {
-    check_reply(item, *status);
-    return replies.run_operation(call.node, [&](Engine&, const auto& callback) { callback(*status); });
+  if (replies.begun_pushes.empty()) {
+    const std::optional<PushStart> start = replies.begin_push(call.node, item.submission);
+    if (!start) return true;
+    if (const auto* status = std::get_if<TransferStatus>(&*start)) {
+      check_reply(item, *status);
+      return replies.run_operation(call.node, [&](Engine&, const auto& callback) { callback(*status); });
+    }
+    replies.begun_pushes.push_back(std::get<std::shared_ptr<PushWriter>>(*start));
+    replies.begin_further_pushes(call.node, select_grouped_pushes(call.node.get_catalog(), items.subspan(1)));
   }
-  const auto& writer = std::get<std::shared_ptr<PushWriter>>(*start);
+  const std::shared_ptr<PushWriter> writer = replies.begun_pushes.front();
+  replies.begun_pushes.pop_front();
   cancel_push_on_error(call, writer, [&] { writer->write_file(create_memory_source(*item.content)); });
-  replies.written_push = writer;
-  return may_miss_deadline || !writer->get_storage_error().empty();
+  replies.written_pushes.push_back(writer);
+  return may_miss_deadline(item.submission) || !writer->get_storage_error().empty();
 }
 
 // An item that is not accepted ends the batch. Otherwise a retry could accept it after its successors.
@@ -192,7 +242,7 @@ std::vector<Reply> submit_items(const ApiCall& call, std::vector<BatchItem>& ite
       // A gateway rejects a ground request together with its successors only for the same node and stream.
       const bool ends_queue =
           is_gateway && index + 1 < items.size() && get_queue(index) != get_queue(index + 1);
-      if ((submit_item(call, items[index], *list) || repeats_key || ends_queue) &&
+      if ((submit_first_item(call, std::span(items).subspan(index), *list) || repeats_key || ends_queue) &&
           list->wait_until_complete(call.node))
         break;
       if (repeats_key) check_reply(items[index], std::get<TransferStatus>(list->replies.back()));
@@ -200,6 +250,7 @@ std::vector<Reply> submit_items(const ApiCall& call, std::vector<BatchItem>& ite
   } catch (const Error& error) {
     last_error = error;
   }
+  list->cancel_begun_pushes(call.node);
   list->wait_until_complete(call.node);
   std::vector<Reply> replies = std::move(list->replies);
   for (std::size_t index = 0; index < replies.size(); ++index) {

@@ -192,6 +192,42 @@ def test_batch_keeps_order_ends_at_a_refusal_and_can_be_retried(start_cluster):
     assert "different content" in submit_batch([b"other"])[1]["error"]
 
 
+@pytest.mark.parametrize("conflicting_key", ["earlier", "key-70"])
+def test_batch_accepts_no_small_push_after_a_key_conflict(start_cluster, conflicting_key):
+    cluster = start_cluster()
+    connection = open_connection(cluster, "sat-01")
+
+    def submit_batch(items):
+        headers = get_token_header(cluster, "sat-01")
+        return json.loads(
+            send_request(connection, "POST", "/v1/batches", json.dumps(items), headers=headers)[1]
+        )
+
+    common = {"direction": "push", "stream": "logs", "name": "file"}
+    contents = [f"line {index}".encode() for index in range(150)]
+    items = [
+        common | {"idempotency_key": f"key-{index}", "content": content.hex()}
+        for index, content in enumerate(contents)
+    ]
+    submit_batch([common | {"stream": "other", "idempotency_key": "earlier", "content": "00"}])
+    reply = submit_batch(
+        [*items[:80], common | {"idempotency_key": conflicting_key, "content": "01"}, *items[80:]]
+    )
+    assert reply["failed_index"] == 80
+    assert "has a different" in reply["error"]
+
+    # Its sequence number shows that no item after the conflict was accepted.
+    [marker] = submit_batch([common | {"content": b"marker".hex()}])["transfers"]
+    transfers = submit_batch(items)["transfers"]
+    assert [transfer["id"] for transfer in transfers[:80]] == [
+        transfer["id"] for transfer in reply["transfers"][:80]
+    ]
+    assert cluster.run_json("sat-01", "wait", marker["id"])["sequence"] == 81
+    last_path = Path(cluster.run_json("sat-01", "wait", transfers[-1]["id"])["path"])
+    published = [path.read_bytes() for path in sorted(last_path.parents[1].glob("*/file"))]
+    assert published == [*contents[:80], b"marker", *contents[80:]]
+
+
 def test_fields_of_a_transfer_are_documented(cluster, tmp_path):
     description = yaml.safe_load(send_request(open_connection(cluster, "sat-01"), "GET", "/openapi.yaml")[1])
     transfer = push_path(cluster, write_random_file(tmp_path / "model"))

@@ -96,6 +96,9 @@ class NodeEngine final : public Engine, private ArchiveListener {
   void begin_push(const Submission& submission, std::function<void(PushStart)> callback) override {
     get_push_intake().begin_push(submission, callback);
   }
+  std::shared_ptr<PushWriter> try_begin_push(const Submission& submission) override {
+    return get_push_intake().try_begin_push(submission);
+  }
   void extend_push(const std::shared_ptr<PushWriter>& writer, std::uint64_t total_bytes,
                    std::function<void(std::optional<TransferStatus>)> callback) override {
     get_push_intake().extend_push(writer, total_bytes, callback);

@@ -87,6 +87,9 @@ class Engine {
   // A push is begin_push(), the writer's write_file() on another thread, and then
   // commit_push() or cancel_push(). begin_push() reserves size_bytes, and may wait briefly for releases.
   virtual void begin_push(const Submission& submission, std::function<void(PushStart)> callback) = 0;
+  // For a small push. Returns null unless storage is free at once. Only commit_push() checks its deadline and
+  // its idempotency key.
+  virtual std::shared_ptr<PushWriter> try_begin_push(const Submission& submission) = 0;
   // For a compressible push or one of unknown size: raises its reservation to total_bytes. Calls
   // back with nullopt on success, or with the refused status, which ends the push.
   virtual void extend_push(const std::shared_ptr<PushWriter>& writer, std::uint64_t total_bytes,

@@ -14,6 +14,8 @@ constexpr Duration kDeletionTimeout = 3s;     // For the files of a preempted up
 constexpr Duration kPreemptionTimeout = 10s;  // For its next request. Its client may have paused.
 // An upload starts only with this much disk space, so that a small one needs no further request.
 constexpr std::uint64_t kInitialDiskBytes = kMebibyte;
+// The disk's free space does not show the uploads that try_begin_push() has started.
+constexpr std::uint64_t kMinimumDiskBytesToBeginAhead = 16 * kMebibyte;
 // Storage for this many further pushes takes precedence over stale ones that were sent blind.
 constexpr std::uint64_t kReservedPushCount = 2;
 
@@ -38,21 +40,43 @@ PushIntake::PushIntake(NodeContext& context, const PeerTable& peers, StorageBudg
       bases_(bases),
       stale_pushes_(stale_pushes) {}
 
-void PushIntake::begin_push(const Submission& submission, const std::function<void(PushStart)>& callback) {
+Manifest PushIntake::create_manifest(const Submission& submission) {
   Manifest manifest = registry_.create_manifest(Direction::kPush, submission);
   validate_key_component(submission.stream);
   validate_key_component(submission.name);
-  if (statuses_.reply_if_repeated(submission, callback)) return;
+  return manifest;
+}
+
+Content PushIntake::describe_upload(const Submission& submission, const Manifest& manifest) {
   const std::uint64_t size_bytes = submission.size_bytes.value_or(0);
-  manifest.content = {.size_bytes = size_bytes,
-                      .is_directory = submission.is_directory,
-                      .payload_bytes = is_admitted_by_payload(submission, manifest) ? 0 : size_bytes,
-                      .segment_bytes = select_segment_bytes(context_, context_.self, Direction::kPush)};
-  manifest.content->group_member = submission.group_member;
+  Content content{.size_bytes = size_bytes,
+                  .is_directory = submission.is_directory,
+                  .payload_bytes = is_admitted_by_payload(submission, manifest) ? 0 : size_bytes,
+                  .segment_bytes = select_segment_bytes(context_, context_.self, Direction::kPush)};
+  content.group_member = submission.group_member;
+  return content;
+}
+
+void PushIntake::begin_push(const Submission& submission, const std::function<void(PushStart)>& callback) {
+  Manifest manifest = create_manifest(submission);
+  if (statuses_.reply_if_repeated(submission, callback)) return;
+  manifest.content = describe_upload(submission, manifest);
   if (refuse_if_infeasible(manifest, callback)) return;
   const auto grant_callback = [=, this] { callback(start_upload(submission, manifest)); };
   request_storage({manifest, context_.get_time(), grant_callback, callback, submission,
                    std::min(manifest.content->payload_bytes, kInitialDiskBytes)});
+}
+
+PushIntake::Writer PushIntake::try_begin_push(const Submission& submission) {
+  if (!storage_requests_.empty()) return nullptr;
+  Manifest manifest = create_manifest(submission);
+  manifest.content = describe_upload(submission, manifest);
+  const std::uint64_t size_bytes = compute_required_bytes(*manifest.content);
+  if (context_.store.get_available_disk_bytes() < kMinimumDiskBytesToBeginAhead ||
+      !storage_.evict_until_free(size_bytes))
+    return nullptr;
+  storage_.set_upload_bytes(manifest.id, size_bytes);
+  return start_upload(submission, std::move(manifest));
 }
 
 bool PushIntake::is_admitted_by_payload(const Submission& submission, const Manifest& manifest) {

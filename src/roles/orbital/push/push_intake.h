@@ -19,6 +19,7 @@ class PushIntake {
              BaseCache& bases, StalePushes& stale_pushes);
 
   void begin_push(const Submission& submission, const std::function<void(PushStart)>& callback);
+  Writer try_begin_push(const Submission& submission);
   void extend_push(const Writer& writer, std::uint64_t total_bytes,
                    const std::function<void(std::optional<TransferStatus>)>& callback);
   void commit_push(const Writer& writer, const StatusCallback& callback);
@@ -44,6 +45,8 @@ class PushIntake {
     bool awaits_removal = false;   // Of the payloads of superseded pushes.
   };
 
+  Manifest create_manifest(const Submission& submission);
+  Content describe_upload(const Submission& submission, const Manifest& manifest);
   bool is_admitted_by_payload(const Submission& submission, const Manifest& manifest);
   void refuse_for_storage(const Manifest& manifest, std::string cause, const StatusCallback& callback);
   Writer start_upload(const Submission& submission, Manifest manifest);
