@@ -48,7 +48,17 @@ Pulls with idempotency keys failed with HTTP 503 after a takeover because only t
 
 With 4,096 satellites, 4 gateways and a plan of 725,000 rows, a gateway took 224 MiB, of which the plan needs 44. Indexes of the exact size and a `malloc_trim()` after the load
 gave 167 MiB. The rest looked like a second copy of the rows, but was `khugepaged`: it filled the trimmed ranges that earlier bulk buffers had advised. The trim now withdraws that advice.
-The gateway that parses the plan still peaks at 270 to 330 MiB for a few seconds, and the others at 170.
+
+The peaks during a load were higher. With 32 gateways on four busy cores, each of which takes 49 MiB without a plan and about 100 with one:
+
+| Peak MiB, one run each | The gateway that parses it: first plan; its replacement | The highest of the others |
+|---|---|---|
+| Before | 305; 314 | 454; 464 |
+| Versions of a plan share their rows; encoders and deltas copy no table; the text is freed before the indexes are built | 216; 236 | 320; 348 |
+| And gateways share one encoded reply, and apply one reply at a time | 172; 185 | 175; 230, and most 181 to 190 |
+
+The guess that parsing was the worst case was wrong: it came from a run with four gateways. One that serves 31 others had 31 replies of 9 MB in flight, and a slow receiver repeated its request
+and built a plan from each reply. The target of 150 is still missed. Two plans of 46 MiB and the idle 49 leave 9 MiB, which is one encoded copy; that needs smaller rows, or tables that share unchanged chunks.
 
 ## The largest simulation
 
@@ -92,4 +102,4 @@ keep relaying a moved satellite's reports to the former owner, which issues no t
 | `archive/files/restore_claims.*` | A gateway that does not follow a pull log lists it to collect a claim. |
 | `archive/files/file_deletion.cpp` | Packs for the log of deletions. |
 | `custody/messaging/gateway_assignment.*`, `roles/common/command_log.*` | Measured weights, as a logged command that gateways pass to stations. |
-| `format/plan/plan_delta.cpp`, `plan_encoding.cpp` | Each step of a load copies all rows. |
+| `format/plan/contact_plan.cpp` | A replacement holds two whole plans for some seconds. |

@@ -78,7 +78,7 @@ HttpResponse set_priority(const ApiCall& call) {
 }
 
 HttpResponse load_plan(const ApiCall& call) {
-  const BodyText body = read_body_text(call.request, kMaximumPlanTextBytes);
+  BodyText body = read_body_text(call.request, kMaximumPlanTextBytes);
   const auto policy =
       get_boolean_parameter(call.query, "allow_empty") ? EmptyPlanPolicy::kAllow : EmptyPlanPolicy::kRefuse;
   std::string_view text = body.text;
@@ -92,7 +92,8 @@ HttpResponse load_plan(const ApiCall& call) {
     text.remove_suffix(size_bytes);
   }
   const SharedPlan plan = std::make_shared<ContactPlan>(
-      read_loadable_plan({"plan", text}, crosslinks, call.node.read_cluster(std::identity()), policy));
+      read_loadable_plan({"plan", text}, crosslinks, call.node.read_cluster(std::identity()), policy,
+                         [&] { std::string().swap(body.text); }));
   const std::uint64_t version = submit_plan(call.node, plan);
   spdlog::info("event=plan_loaded version={} contact_count={}", version, plan->get_contacts().size());
   return make_json_response({{"version", version}, {"contact_count", plan->get_contacts().size()}});

@@ -129,6 +129,7 @@ BodyText read_body_text(const HttpRequest& request, std::uint64_t maximum_bytes)
     body.permit = std::make_unique<UploadPermit>(request);
     source = std::bind_front(&UploadPermit::read_body, body.permit.get(), source);
   }
+  body.text.reserve(request.body_bytes.value_or(0));
   const Buffer buffer = Buffer::allocate(kSmallUploadBytes);
   while (const std::size_t count = source(buffer.get_view())) {
     check_size(body.text.size() + count);

@@ -41,13 +41,15 @@ struct RelayPlan {
 // Immutable and indexed. The plan with the higher version replaces the other; plan.csv is version 0.
 class ContactPlan {
  public:
-  ContactPlan() = default;
+  ContactPlan();
   ContactPlan(std::uint64_t version, std::vector<Contact> contacts, RelayPlan relay_plan = {});
+  // The result shares this plan's contacts and their indexes.
+  ContactPlan derive_plan(std::uint64_t version, RelayPlan relay_plan) const;
 
   std::uint64_t get_version() const { return version_; }
-  const std::vector<Contact>& get_contacts() const { return contacts_; }  // Sorted by start.
-  const RelayPlan& get_relay_plan() const { return relay_plan_; }         // Likewise.
-  std::vector<Crosslink> list_crosslinks(NodeId orbital_node) const;      // Likewise.
+  const std::vector<Contact>& get_contacts() const;                   // Sorted by start.
+  const RelayPlan& get_relay_plan() const { return relay_plan_; }     // Likewise.
+  std::vector<Crosslink> list_crosslinks(NodeId orbital_node) const;  // Likewise.
   // The first start and the last end of the contacts, including the relayed ones of an orbital node's part.
   std::pair<WallTime, WallTime> get_span() const { return span_; }
   // The first `limit` rows of an orbital node or a station that end after `time` and start before end_time,
@@ -60,26 +62,15 @@ class ContactPlan {
   ContactPlan select_contacts(NodeId participant) const;  // Keeps the version, but no relay plan.
 
  private:
-  struct IndexEntry {
-    std::uint32_t contact_index = 0;     // Of a row, or of the first row of a pass.
-    std::uint32_t latest_end_index = 0;  // Of the contact that ends last among this and the earlier entries.
-  };
-  using Index = std::map<NodeId, std::vector<IndexEntry>>;  // By participant, sorted by start.
+  struct ContactTable;
 
-  Index create_index(
-      std::span<const IndexEntry> rows) const;  // The latest_end_index of each row covers only itself.
-  std::vector<IndexEntry> link_passes();
-  std::span<const IndexEntry> find_upcoming_entries(const Index& index, NodeId participant,
-                                                    WallTime time) const;
+  void set_relay_plan(RelayPlan relay_plan);
 
   std::uint64_t version_ = 0;
-  std::vector<Contact> contacts_;
+  std::shared_ptr<const ContactTable> table_;
   RelayPlan relay_plan_;
   std::pair<WallTime, WallTime> span_{WallTime::max(), WallTime::min()};
   std::map<NodeId, std::vector<std::uint32_t>> crosslink_index_;
-  Index index_;
-  Index pass_index_;
-  std::vector<std::uint32_t> next_row_indices_;  // For each row: the next row of its pass, or 0.
 };
 
 using SharedPlan = std::shared_ptr<const ContactPlan>;

@@ -27,9 +27,9 @@ std::uint64_t compute_row_hash(const Contact& row) {
   return hash;
 }
 
-std::uint64_t compute_tables_hash(const PlanTables& plan) {
+std::uint64_t compute_tables_hash(const auto& tables) {
   std::uint64_t hash = 0;
-  for (const std::vector<Contact>& rows : plan.tables) {
+  for (const auto& rows : tables) {
     for (const Contact& row : rows) hash = compute_split_mix(hash, compute_row_hash(row));
   }
   return hash;
@@ -50,18 +50,28 @@ void append_chunks(std::span<const Contact> rows, std::uint32_t chunk_bits, std:
 
 std::vector<RowChunk> list_chunks(const PlanTables& plan, std::uint32_t chunk_bits) {
   std::vector<RowChunk> chunks;
-  for (const std::vector<Contact>& rows : plan.tables) append_chunks(rows, chunk_bits, chunks);
+  for (const std::span<const Contact> rows : plan.get_tables()) append_chunks(rows, chunk_bits, chunks);
   return chunks;
+}
+
+std::vector<Contact> join_rows(const std::vector<std::span<const Contact>>& parts) {
+  std::size_t row_count = 0;
+  for (const std::span<const Contact> part : parts) row_count += part.size();
+  std::vector<Contact> rows;
+  rows.reserve(row_count);
+  for (const std::span<const Contact> part : parts) rows.insert(rows.end(), part.begin(), part.end());
+  return rows;
 }
 
 // Consumes the entries of base_indexes that it uses, so a delta names each chunk once.
 PlanDelta::TableChanges compute_table_changes(
     std::span<const Contact> rows, std::uint32_t chunk_bits,
     std::unordered_map<std::uint64_t, std::uint32_t>& base_indexes) {
-  if (base_indexes.empty()) return {encode_plan_rows(rows), {{static_cast<std::uint32_t>(rows.size())}}};
   std::vector<RowChunk> chunks;
-  append_chunks(rows, chunk_bits, chunks);
-  std::vector<Contact> new_rows;
+  if (!base_indexes.empty()) append_chunks(rows, chunk_bits, chunks);
+  if (std::ranges::none_of(chunks, [&](const RowChunk& chunk) { return base_indexes.contains(chunk.hash); }))
+    return {encode_plan_rows(rows), {{static_cast<std::uint32_t>(rows.size())}}};
+  std::vector<std::span<const Contact>> new_parts;
   std::vector<PlanDelta::Run> runs(1);
   for (const RowChunk& chunk : chunks) {
     const auto base = base_indexes.extract(chunk.hash);
@@ -71,12 +81,12 @@ PlanDelta::TableChanges compute_table_changes(
     PlanDelta::Run& run = runs.back();
     if (!base) {
       run.new_row_count += chunk.rows.size();
-      new_rows.insert(new_rows.end(), chunk.rows.begin(), chunk.rows.end());
+      new_parts.push_back(chunk.rows);
     } else if (run.chunk_count++ == 0) {
       run.first_chunk = base.mapped();
     }
   }
-  return {encode_plan_rows(new_rows), std::move(runs)};
+  return {encode_plan_rows(join_rows(new_parts)), std::move(runs)};
 }
 
 }  // namespace
@@ -87,9 +97,9 @@ void validate_summary(const PlanSummary& summary) {
 }
 
 PlanSummary summarize_plan(const ContactPlan& plan, std::size_t maximum_chunk_count) {
-  const PlanTables tables = convert_to_tables(plan);
+  const PlanTables tables(plan);
   std::size_t row_count = 0;
-  for (const std::vector<Contact>& rows : tables.tables) row_count += rows.size();
+  for (const std::span<const Contact> rows : tables.get_tables()) row_count += rows.size();
   PlanSummary summary;
   // The number of chunks varies around its mean. Those beyond the maximum are sent again.
   while (row_count >> summary.chunk_bits > maximum_chunk_count * 7 / 8) ++summary.chunk_bits;
@@ -107,40 +117,40 @@ PlanDelta compute_plan_delta(const ContactPlan& plan, const PlanSummary& base_su
   for (std::uint32_t index = 0; index < base_summary.chunk_hashes.size() / kChunkHashBytes; ++index)
     base_indexes.emplace(boost::endian::load_big_u64(&base_summary.chunk_hashes[index * kChunkHashBytes]),
                          index);
-  const PlanTables tables = convert_to_tables(plan);
-  PlanDelta delta{tables.version, tables.has_loaded_crosslinks, base_summary.chunk_bits};
-  for (const std::vector<Contact>& rows : tables.tables)
+  const PlanTables tables(plan);
+  PlanDelta delta{plan.get_version(), plan.get_relay_plan().is_loaded, base_summary.chunk_bits};
+  for (const std::span<const Contact> rows : tables.get_tables())
     delta.tables.push_back(compute_table_changes(rows, delta.chunk_bits, base_indexes));
-  delta.row_hash = compute_tables_hash(tables);
+  delta.row_hash = compute_tables_hash(tables.get_tables());
   return delta;
 }
 
 std::optional<ContactPlan> apply_plan_delta(const ContactPlan& base, const PlanDelta& delta) {
-  const PlanTables base_tables = convert_to_tables(base);
+  const PlanTables base_tables(base);
   std::vector<RowChunk> chunks = list_chunks(base_tables, delta.chunk_bits);
-  PlanTables result{delta.version, delta.has_loaded_crosslinks};
+  std::vector<std::vector<Contact>> tables;
   for (const PlanDelta::TableChanges& changes : delta.tables) {
-    const std::vector<Contact> new_rows = decode_plan_rows(changes.new_rows);
+    std::vector<Contact> new_rows = decode_plan_rows(changes.new_rows);
     std::span<const Contact> remaining_rows = new_rows;
-    std::vector<Contact>& rows = result.tables.emplace_back();
+    std::vector<std::span<const Contact>> parts;
     for (const auto& [new_row_count, first_chunk, chunk_count] : changes.runs) {
       if (new_row_count > remaining_rows.size()) {
         throw Error(ErrorCode::kMalformedData,
                     "new_row_count={} exceeds the {} remaining rows of the plan delta", new_row_count,
                     remaining_rows.size());
       }
-      rows.insert(rows.end(), remaining_rows.begin(), remaining_rows.begin() + new_row_count);
+      parts.push_back(remaining_rows.first(new_row_count));
       remaining_rows = remaining_rows.subspan(new_row_count);
       if (std::uint64_t{first_chunk} + chunk_count > chunks.size()) return std::nullopt;
       for (RowChunk& chunk : std::span(chunks).subspan(first_chunk, chunk_count)) {
         if (chunk.rows.empty()) throw Error(ErrorCode::kMalformedData, "the plan delta names a chunk twice");
-        rows.insert(rows.end(), chunk.rows.begin(), chunk.rows.end());
-        chunk.rows = {};
+        parts.push_back(std::exchange(chunk.rows, {}));
       }
     }
+    tables.push_back(parts.size() == 1 && remaining_rows.empty() ? std::move(new_rows) : join_rows(parts));
   }
-  if (compute_tables_hash(result) != delta.row_hash) return std::nullopt;
-  return convert_to_plan(std::move(result));
+  if (compute_tables_hash(tables) != delta.row_hash) return std::nullopt;
+  return convert_to_plan(delta.version, delta.has_loaded_crosslinks, std::move(tables));
 }
 
 }  // namespace obt

@@ -5,8 +5,8 @@
 namespace obt {
 namespace {
 
-constexpr std::uint8_t kContactsFormat = 1;  // One EncodedTable.
-constexpr std::uint8_t kTablesFormat = 2;    // EncodedTables.
+constexpr std::uint8_t kContactsFormat = 1;  // One table.
+constexpr std::uint8_t kTablesFormat = 2;    // RelayPlan::is_loaded, the number of tables, and the tables.
 
 // Times and rates are encoded as multiples of their greatest common divisors.
 struct EncodedContact {
@@ -19,20 +19,16 @@ struct EncodedContact {
   OBT_FIELDS(node, station, start_delta, duration, downlink, uplink)
 };
 
-struct EncodedTable {
+struct TableHeader {
   std::uint64_t version = 0;
   std::int64_t first_start_ns = 0;
   std::int64_t time_unit_ns = 1'000'000'000;
   std::uint64_t rate_unit = 1'000'000;
-  std::vector<EncodedContact> contacts;
-  OBT_FIELDS(version, first_start_ns, time_unit_ns, rate_unit, contacts)
+  std::uint64_t row_count = 0;  // Each row is an EncodedContact.
+  OBT_FIELDS(version, first_start_ns, time_unit_ns, rate_unit, row_count)
 };
 
-struct EncodedTables {
-  bool has_loaded_crosslinks = false;
-  std::vector<EncodedTable> tables;
-  OBT_FIELDS(has_loaded_crosslinks, tables)
-};
+constexpr std::size_t kMinimumEncodedContactBytes = 6;
 
 // Returns base + count * unit.
 template <typename Integer>
@@ -45,87 +41,103 @@ Integer add_units(Integer base, Integer count, Integer unit) {
   return result;
 }
 
-EncodedTable encode_table(std::uint64_t version, std::span<const Contact> rows) {
+void write_table(Encoder& encoder, std::uint64_t version, std::span<const Contact> rows) {
   WallTime previous_start = rows.empty() ? WallTime() : rows.front().start;
-  EncodedTable encoded{version, previous_start.time_since_epoch().count()};
+  TableHeader header{.version = version,
+                     .first_start_ns = previous_start.time_since_epoch().count(),
+                     .row_count = rows.size()};
   for (const Contact& contact : rows) {
     for (const WallTime time : {contact.start, contact.end}) {
-      encoded.time_unit_ns = std::gcd(encoded.time_unit_ns, (time - previous_start).count());
+      header.time_unit_ns = std::gcd(header.time_unit_ns, (time - previous_start).count());
     }
     for (const BitRate rate : {contact.downlink, contact.uplink}) {
-      encoded.rate_unit = std::gcd(encoded.rate_unit, rate.bits_per_second);
+      header.rate_unit = std::gcd(header.rate_unit, rate.bits_per_second);
     }
   }
-  encoded.contacts.reserve(rows.size());
-  const Duration time_unit(encoded.time_unit_ns);
+  encoder.write(header);
+  const Duration time_unit(header.time_unit_ns);
   for (const Contact& contact : rows) {
-    encoded.contacts.push_back({contact.node, contact.station, (contact.start - previous_start) / time_unit,
-                                (contact.end - contact.start) / time_unit,
-                                contact.downlink.bits_per_second / encoded.rate_unit,
-                                contact.uplink.bits_per_second / encoded.rate_unit});
+    encoder.write(EncodedContact{contact.node, contact.station, (contact.start - previous_start) / time_unit,
+                                 (contact.end - contact.start) / time_unit,
+                                 contact.downlink.bits_per_second / header.rate_unit,
+                                 contact.uplink.bits_per_second / header.rate_unit});
     previous_start = contact.start;
   }
-  return encoded;
 }
 
-std::vector<Contact> decode_table(const EncodedTable& encoded) {
+std::vector<Contact> read_table(Decoder& decoder, std::uint64_t& version) {
+  const auto header = decoder.read_value<TableHeader>();
+  version = header.version;
   std::vector<Contact> contacts;
-  contacts.reserve(encoded.contacts.size());
-  std::int64_t start_ns = encoded.first_start_ns;
-  for (const EncodedContact& contact : encoded.contacts) {
-    start_ns = add_units(start_ns, contact.start_delta, encoded.time_unit_ns);
+  contacts.reserve(std::min<std::uint64_t>(header.row_count,
+                                           decoder.get_remaining().size() / kMinimumEncodedContactBytes));
+  std::int64_t start_ns = header.first_start_ns;
+  while (contacts.size() < header.row_count) {
+    const auto contact = decoder.read_value<EncodedContact>();
+    start_ns = add_units(start_ns, contact.start_delta, header.time_unit_ns);
     contacts.push_back({contact.node, contact.station, WallTime(Duration(start_ns)),
-                        WallTime(Duration(add_units(start_ns, contact.duration, encoded.time_unit_ns))),
-                        BitRate{add_units<std::uint64_t>(0, contact.downlink, encoded.rate_unit)},
-                        BitRate{add_units<std::uint64_t>(0, contact.uplink, encoded.rate_unit)}});
+                        WallTime(Duration(add_units(start_ns, contact.duration, header.time_unit_ns))),
+                        BitRate{add_units<std::uint64_t>(0, contact.downlink, header.rate_unit)},
+                        BitRate{add_units<std::uint64_t>(0, contact.uplink, header.rate_unit)}});
   }
   return contacts;
 }
 
-}  // namespace
-
-PlanTables convert_to_tables(const ContactPlan& plan) {
-  const RelayPlan& relay_plan = plan.get_relay_plan();
-  PlanTables result{plan.get_version(), relay_plan.is_loaded};
-  result.tables.push_back(plan.get_contacts());
-  std::vector<Contact>& crosslinks = result.tables.emplace_back();
-  for (const auto& [node, peer, start, end, rate] : relay_plan.crosslinks)
-    crosslinks.push_back({node, peer, start, end, rate});
-  if (relay_plan.relayed_contacts) result.tables.push_back(*relay_plan.relayed_contacts);
-  return result;
+void require_end_of_plan(const Decoder& decoder) {
+  if (!decoder.get_remaining().empty())
+    throw Error(ErrorCode::kMalformedData, "{} bytes follow the encoded plan",
+                decoder.get_remaining().size());
 }
 
-ContactPlan convert_to_plan(PlanTables tables) {
-  if (tables.tables.size() < 2)
-    throw Error(ErrorCode::kMalformedData, "the plan has {} tables, expected at least 2",
-                tables.tables.size());
-  RelayPlan relay_plan{.is_loaded = tables.has_loaded_crosslinks};
-  for (const Contact& row : tables.tables[1])
+}  // namespace
+
+PlanTables::PlanTables(const ContactPlan& plan) {
+  const RelayPlan& relay_plan = plan.get_relay_plan();
+  crosslinks_.reserve(relay_plan.crosslinks.size());
+  for (const auto& [node, peer, start, end, rate] : relay_plan.crosslinks)
+    crosslinks_.push_back({node, peer, start, end, rate});
+  tables_ = {plan.get_contacts(), crosslinks_};
+  if (relay_plan.relayed_contacts) tables_.emplace_back(*relay_plan.relayed_contacts);
+}
+
+ContactPlan convert_to_plan(std::uint64_t version, bool has_loaded_crosslinks,
+                            std::vector<std::vector<Contact>> tables) {
+  if (tables.size() < 2)
+    throw Error(ErrorCode::kMalformedData, "the plan has {} tables, expected at least 2", tables.size());
+  RelayPlan relay_plan{.is_loaded = has_loaded_crosslinks};
+  for (const Contact& row : tables[1])
     relay_plan.crosslinks.push_back({row.node, row.station, row.start, row.end, row.downlink});
-  if (tables.tables.size() > 2) relay_plan.relayed_contacts = std::move(tables.tables[2]);
-  return {tables.version, std::move(tables.tables[0]), std::move(relay_plan)};
+  if (tables.size() > 2) relay_plan.relayed_contacts = std::move(tables[2]);
+  return {version, std::move(tables[0]), std::move(relay_plan)};
 }
 
 Bytes encode_plan_rows(std::span<const Contact> rows_by_start) {
-  return encode_value(encode_table(/*version=*/0, rows_by_start));
+  Encoder encoder;
+  write_table(encoder, /*version=*/0, rows_by_start);
+  return encoder.take_bytes();
 }
 
 std::vector<Contact> decode_plan_rows(ByteView bytes) {
-  return decode_table(decode_value<EncodedTable>(bytes));
+  Decoder decoder(bytes);
+  std::uint64_t version = 0;
+  std::vector<Contact> rows = read_table(decoder, version);
+  require_end_of_plan(decoder);
+  return rows;
 }
 
 Bytes encode_plan(const ContactPlan& plan) {
   Encoder encoder;
   if (plan.get_relay_plan() == RelayPlan()) {
     encoder.write(kContactsFormat);
-    encoder.write(encode_table(plan.get_version(), plan.get_contacts()));
+    write_table(encoder, plan.get_version(), plan.get_contacts());
     return encoder.take_bytes();
   }
-  std::vector<EncodedTable> tables;
-  for (const std::vector<Contact>& rows : convert_to_tables(plan).tables)
-    tables.push_back(encode_table(plan.get_version(), rows));
+  const PlanTables tables(plan);
   encoder.write(kTablesFormat);
-  encoder.write(EncodedTables{plan.get_relay_plan().is_loaded, std::move(tables)});
+  encoder.write(plan.get_relay_plan().is_loaded);
+  encoder.write(tables.get_tables().size());
+  for (const std::span<const Contact> rows : tables.get_tables())
+    write_table(encoder, plan.get_version(), rows);
   return encoder.take_bytes();
 }
 
@@ -134,17 +146,16 @@ ContactPlan decode_plan(ByteView bytes) {
     throw Error(ErrorCode::kMalformedData, "the encoded plan does not have format version {} or {}",
                 kContactsFormat, kTablesFormat);
   }
-  if (bytes.front() == kContactsFormat) {
-    const auto encoded = decode_value<EncodedTable>(bytes.subspan(1));
-    return {encoded.version, decode_table(encoded)};
-  }
-  const auto encoded = decode_value<EncodedTables>(bytes.subspan(1));
-  PlanTables result{.has_loaded_crosslinks = encoded.has_loaded_crosslinks};
-  for (const EncodedTable& table : encoded.tables) {
-    result.version = table.version;
-    result.tables.push_back(decode_table(table));
-  }
-  return convert_to_plan(std::move(result));
+  Decoder decoder(bytes.subspan(1));
+  const bool has_tables = bytes.front() == kTablesFormat;
+  const bool has_loaded_crosslinks = has_tables && decoder.read_value<bool>();
+  std::uint64_t version = 0;
+  std::vector<std::vector<Contact>> tables;
+  for (std::uint64_t table_count = has_tables ? decoder.read_varint() : 1; table_count > 0; --table_count)
+    tables.push_back(read_table(decoder, version));
+  require_end_of_plan(decoder);
+  if (!has_tables) tables.emplace_back();
+  return convert_to_plan(version, has_loaded_crosslinks, std::move(tables));
 }
 
 }  // namespace obt

@@ -45,6 +45,7 @@ std::vector<Contact> read_contacts(const TextSource& source, const ClusterConfig
                                    cluster.get_node(local_node).role == Role::kOrbital &&
                                    !cluster.has_crosslinks();
   std::vector<Contact> contacts;
+  if (source.text && !needs_only_own_rows) contacts.reserve(std::ranges::count(*source.text, '\n'));
   read_csv_table(source, kColumns, [&](const CsvRow& fields) {
     const NodeId node = resolve_node(fields, "node", Role::kOrbital);
     if (needs_only_own_rows && node != local_node) return;
@@ -73,6 +74,10 @@ std::vector<PlanRow> read_plan_rows(const TextSource& source) {
   std::vector<PlanRow> rows;
   visit_plan_rows(source, [&](PlanRow row) { rows.push_back(std::move(row)); });
   return rows;
+}
+
+std::vector<Contact> read_plan_contacts(const TextSource& source, const ClusterConfig& cluster) {
+  return read_contacts(source, cluster, kNoNode, /*first_unknown_name=*/nullptr);
 }
 
 ContactPlan read_plan_file(const TextSource& source, const ClusterConfig& cluster, NodeId local_node) {

@@ -27,6 +27,7 @@ struct PlanRow {
 Error make_interval_error(std::string_view start_text, std::string_view end_text);
 void visit_plan_rows(const TextSource& source, const std::function<void(PlanRow)>& handle_row);
 std::vector<PlanRow> read_plan_rows(const TextSource& source);
+std::vector<Contact> read_plan_contacts(const TextSource& source, const ClusterConfig& cluster);
 // Returns version 0. If `local_node` is an orbital node without crosslinks, only its own rows are read.
 ContactPlan read_plan_file(const TextSource& source, const ClusterConfig& cluster,
                            NodeId local_node = kNoNode);

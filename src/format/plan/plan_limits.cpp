@@ -25,20 +25,23 @@ auto read_limited_table(const TextSource& source, const auto& read_table) {
 }  // namespace
 
 ContactPlan read_loadable_plan(const TextSource& source, const std::optional<TextSource>& crosslink_source,
-                               const ClusterConfig& cluster, EmptyPlanPolicy policy) {
+                               const ClusterConfig& cluster, EmptyPlanPolicy policy,
+                               const std::function<void()>& release_text) {
   if (crosslink_source && !cluster.has_crosslinks()) {
     throw Error(ErrorCode::kInvalidArgument,
                 "{} cannot be loaded, because the cluster file lacks the key crosslink_plan, without which "
                 "no node relays",
                 crosslink_source->path.string());
   }
-  ContactPlan plan =
-      read_limited_table(source, [&](const TextSource& text) { return read_plan_file(text, cluster); });
+  std::vector<Contact> contacts =
+      read_limited_table(source, [&](const TextSource& text) { return read_plan_contacts(text, cluster); });
+  RelayPlan relay_plan;
   if (crosslink_source) {
     const auto read_crosslinks = [&](const TextSource& text) { return read_crosslink_file(text, cluster); };
-    plan = {
-        0, plan.get_contacts(), {read_limited_table(*crosslink_source, read_crosslinks), /*is_loaded=*/true}};
+    relay_plan = {read_limited_table(*crosslink_source, read_crosslinks), /*is_loaded=*/true};
   }
+  release_text();
+  ContactPlan plan(0, std::move(contacts), std::move(relay_plan));
   check_plan_limit(source.path, encode_plan(plan).size(), kMaximumEncodedPlanBytes, "bytes when encoded");
   if (plan.get_contacts().empty() && policy == EmptyPlanPolicy::kRefuse) {
     throw Error(ErrorCode::kInvalidArgument,

@@ -33,7 +33,7 @@ std::optional<ContactPlan> read_signed_part(const PlanDocument& document, const 
   for (const PlanSignatures& signatures : document.signatures) {
     // Checking each signer once bounds the work.
     if (gateways.erase(signatures.signer) > 0 && verify_contacts(plan, self, signatures, keys))
-      return ContactPlan(plan.get_version(), plan.get_contacts(), base.get_relay_plan());
+      return plan.derive_plan(plan.get_version(), base.get_relay_plan());
   }
   rejected_version = plan.get_version();
   return std::nullopt;
@@ -112,6 +112,7 @@ void PlanDistributor::schedule_request(Duration delay) {
 }
 
 void PlanDistributor::send_request() {
+  if (is_preparing_plan_) return request_timer_.arm_after(kFirstRetryInterval);
   std::vector<NodeId> sources;
   std::ranges::copy_if(agent_.peers.get_open_peers(), std::back_inserter(sources),
                        std::bind_front(&PlanDistributor::can_update_plan, this));
@@ -149,7 +150,7 @@ void PlanDistributor::receive_document(NodeId peer, ByteView bytes) {
           ++context_.counters.invalid_messages;
         } else if (assembler_) {
           accept_orbital_part(peer, document);
-        } else if (document->parts.contains(context_.self)) {
+        } else if (document->parts.contains(server_ ? kNoNode : context_.self)) {
           accept_ground_part(document);
         } else if (proxy_) {
           proxy_->forward_parts(*document);
@@ -159,17 +160,22 @@ void PlanDistributor::receive_document(NodeId peer, ByteView bytes) {
 
 // A ground node has the document from a gateway directly, so the link has authenticated it.
 void PlanDistributor::accept_ground_part(const std::shared_ptr<const PlanDocument>& document) {
+  const PlanDelta& delta = document->parts.at(server_ ? kNoNode : context_.self).delta;
+  // A repeated request has several replies, and each would take the memory of a whole plan.
+  if (server_ && (delta.version <= keeper_.get_version() || std::exchange(is_preparing_plan_, true))) return;
   const auto result = std::make_shared<std::pair<PreparedPlan, SharedPlanReserve>>();
   context_.loop.submit_work(
       WorkLane::kArchive,
-      [this, result, document, base = context_.plan, reserve = proxy_ ? proxy_->get_reserve() : nullptr] {
-        std::optional<ContactPlan> part = apply_plan_delta(*base, document->parts.at(context_.self).delta);
+      [this, result, document, &delta, base = context_.plan,
+       reserve = proxy_ ? proxy_->get_reserve() : nullptr] {
+        std::optional<ContactPlan> part = apply_plan_delta(*base, delta);
         if (!part) return;
         result->first = keeper_.prepare_plan(std::move(*part));
         if (reserve) result->second = update_reserve(*reserve, *document);
       },
       [this, result](const std::optional<Error>& error) {
         const auto& [prepared, reserve] = *result;
+        is_preparing_plan_ = false;
         if (error) ++context_.counters.invalid_messages;
         if (error || !prepared.plan || prepared.plan->get_version() < keeper_.get_version()) return;
         if (server_) return adopt_plan(prepared);

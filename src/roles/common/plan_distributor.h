@@ -16,6 +16,7 @@ class PlanDistributor {
 
   void adopt_plan(const PreparedPlan& prepared);  // Ignores a plan that is not newer than context.plan.
   void handle_cluster_change();                   // Also of the keys.
+  bool is_preparing_plan() const { return is_preparing_plan_; }  // A gateway, from another gateway's reply.
 
  private:
   void handle_contact_state(NodeId peer, ContactState state);
@@ -40,6 +41,7 @@ class PlanDistributor {
   std::optional<PlanAssembler> assembler_;  // On an orbital node.
   // A part also depends on the gateway's keys and crosslink file, so an equal version is requested once more.
   bool needs_refresh_ = false;
+  bool is_preparing_plan_ = false;
   bool has_verified_plan_ = false;  // In this process.
   std::size_t request_count_ = 0;
   NodeId requested_peer_ = kNoNode;

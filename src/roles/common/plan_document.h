@@ -50,7 +50,8 @@ struct PlanDocument {
   // The form that needs no request, for beacons and for nodes of 0.4.0. It has only contacts.
   Bytes encoded_plan;  // Empty if the recipient, a station, has the plan and lacks only the signatures.
   std::vector<PlanSignatures> signatures;
-  std::map<NodeId, PlanPart> parts;  // The reply to a PlanRequest.
+  std::map<NodeId, PlanPart>
+      parts;  // The reply to a PlanRequest. The part of any gateway has the key kNoNode.
 
   OBT_FIELDS(kRetiredField<Bytes>, encoded_plan, signatures, parts)
 };

@@ -113,7 +113,7 @@ void PlanIssuer::load_plan(const SharedPlan& plan, const LoadCallback& callback)
         compute_next_plan_version(std::max(known_version, stored_version), random_value);
     RelayPlan relay_plan = plan->get_relay_plan();
     if (!relay_plan.is_loaded) relay_plan = read_loaded_crosslinks(*store_, stored_version, *current_plan);
-    *prepared = keeper_.prepare_plan({version, plan->get_contacts(), std::move(relay_plan)});
+    *prepared = keeper_.prepare_plan(plan->derive_plan(version, std::move(relay_plan)));
   };
   context_.loop.submit_work(
       WorkLane::kRequest,
@@ -157,6 +157,10 @@ void PlanIssuer::handle_reported_version(NodeId peer, std::uint64_t version) {
 
 // Copies the newer plan from the store to this node, or from this node to the store.
 JobAttempt PlanIssuer::prepare_synchronization() {
+  if (distributor_.is_preparing_plan()) {
+    synchronization_timer_.arm_after(kGatewayDeltaTimeout);
+    return {};
+  }
   const auto newer_plan = std::make_shared<std::optional<PreparedPlan>>();
   return {[this, newer_plan, plan = context_.plan] {
             const std::uint64_t stored_version = read_stored_version(*store_);

@@ -54,9 +54,8 @@ PreparedPlan PlanKeeper::prepare_plan(ContactPlan plan) const {
   Bytes encoded_plan = encode_plan(plan);
   if (const RelayPlan& relay_plan = plan.get_relay_plan();
       !relay_plan.is_loaded && relay_plan.crosslinks != file_crosslinks_) {
-    plan = {plan.get_version(),
-            plan.get_contacts(),
-            {file_crosslinks_, /*is_loaded=*/false, relay_plan.relayed_contacts}};
+    plan = plan.derive_plan(plan.get_version(),
+                            {file_crosslinks_, /*is_loaded=*/false, relay_plan.relayed_contacts});
   }
   return {std::make_shared<ContactPlan>(std::move(plan)), std::move(encoded_plan)};
 }

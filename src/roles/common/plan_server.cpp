@@ -10,7 +10,9 @@ namespace {
 
 constexpr std::size_t kReservePartCount = 64;
 constexpr std::size_t kMaximumOrbitalPartsBytes = 2 * kMebibyte;  // Of the encoded parts of one reply.
-constexpr int kMaximumRunningReplyCount = 2;                      // Each may copy the whole plan.
+constexpr int kMaximumRunningReplyCount = 2;
+
+constexpr Duration kGatewayReplyLifetime = 5s;
 
 // The rest holds relayed contacts and signatures.
 static_assert(kMaximumEncodedPlanBytes + 8 * kMebibyte <= kMaximumBundleBytes);
@@ -67,39 +69,73 @@ void PlanServer::handle_request(NodeId peer, const PlanRequest& request) {
 }
 
 void PlanServer::start_next_reply() {
-  if (waiting_requests_.empty() || running_reply_count_ == kMaximumRunningReplyCount) return;
-  const NodeId peer = waiting_requests_.front().first;
-  const auto job = std::make_shared<PlanReplyJob>(
-      PlanReplyJob{context_, context_.plan, std::move(waiting_requests_.front().second)});
-  waiting_requests_.pop_front();
-  ++running_reply_count_;
-  const bool is_gateway = context_.is_gateway(peer);
-  const bool needs_own_part = job->request.summaries.contains(peer);
-  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
-    if (!is_gateway && (needs_own_part || job->request.summaries.contains(node)))
-      job->orbital_nodes.push_back(node);
+  while (running_reply_count_ < kMaximumRunningReplyCount) {
+    const auto next = std::ranges::find_if(waiting_requests_, [this](const auto& entry) {
+      return !is_encoding_gateway_reply_ || !context_.is_gateway(entry.first);
+    });
+    if (next == waiting_requests_.end()) return;
+    auto [peer, request] = std::move(*next);
+    waiting_requests_.erase(next);
+    if (context_.is_gateway(peer)) {
+      reply_to_gateway(peer, request.summaries[peer]);
+    } else {
+      reply_to_station(peer, std::move(request));
+    }
   }
-  context_.loop.submit_work(
-      WorkLane::kArchive,
-      [job, peer, is_gateway, needs_own_part, now = context_.get_wall_time()] {
-        if (is_gateway) {
-          job->add_part(peer, *job->plan);
-        } else if (needs_own_part) {
-          job->add_part(peer, select_station_part(*job->plan, peer));
-          job->orbital_nodes = sort_by_next_contact(job->orbital_nodes, *job->plan, peer, now);
+}
+
+void PlanServer::reply_to_gateway(NodeId gateway, const PlanSummary& summary) {
+  const auto reply =
+      std::make_shared<GatewayReply>(GatewayReply{context_.plan->get_version(), encode_value(summary)});
+  if (reply->version == gateway_reply_.version && reply->encoded_summary == gateway_reply_.encoded_summary)
+    return send_plan_document(agent_, gateway, gateway_reply_.document);
+  is_encoding_gateway_reply_ = true;
+  submit_reply_job(
+      [reply, summary, plan = context_.plan] {
+        PlanDocument document;
+        document.parts[kNoNode].delta = compute_plan_delta(*plan, summary);
+        reply->document = Buffer::copy_from(encode_tagged(document));
+      },
+      [this, reply, gateway](bool has_reply) {
+        is_encoding_gateway_reply_ = false;
+        if (!has_reply) return;
+        gateway_reply_ = std::move(*reply);
+        reply_expiry_timer_.arm_after(kGatewayReplyLifetime);
+        send_plan_document(agent_, gateway, gateway_reply_.document);
+      });
+}
+
+void PlanServer::reply_to_station(NodeId station, PlanRequest request) {
+  const auto job = std::make_shared<PlanReplyJob>(PlanReplyJob{context_, context_.plan, std::move(request)});
+  const bool needs_own_part = job->request.summaries.contains(station);
+  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
+    if (needs_own_part || job->request.summaries.contains(node)) job->orbital_nodes.push_back(node);
+  }
+  submit_reply_job(
+      [job, station, needs_own_part, now = context_.get_wall_time()] {
+        if (needs_own_part) {
+          job->add_part(station, select_station_part(*job->plan, station));
+          job->orbital_nodes = sort_by_next_contact(job->orbital_nodes, *job->plan, station, now);
           job->orbital_nodes.resize(std::min(job->orbital_nodes.size(), kReservePartCount));
         }
         job->add_orbital_parts();
         job->encoded_reply = Buffer::copy_from(encode_tagged(job->reply));
       },
-      [this, job, peer](const std::optional<Error>& error) {
+      [this, job, station](bool has_reply) {
+        if (has_reply) send_plan_document(agent_, station, job->encoded_reply);
+      });
+}
+
+void PlanServer::submit_reply_job(std::function<void()> encode_reply,
+                                  std::function<void(bool)> finish_reply) {
+  ++running_reply_count_;
+  context_.loop.submit_work(
+      WorkLane::kArchive, std::move(encode_reply),
+      [this, finish_reply = std::move(finish_reply)](const std::optional<Error>& error) {
         --running_reply_count_;
+        if (error) ++agent_.context.counters.invalid_messages;
+        finish_reply(/*has_reply=*/!error);
         start_next_reply();
-        if (error) {
-          ++agent_.context.counters.invalid_messages;
-        } else {
-          send_plan_document(agent_, peer, job->encoded_reply);
-        }
       });
 }
 
@@ -129,7 +165,7 @@ bool PlanServer::update_whole_plan() {
         PlanDocument document{.signatures = {sign_contacts(*plan, orbital_nodes, self, keys)}};
         result->signature_id = document.signatures.front().compute_id();
         result->signatures_document = Buffer::copy_from(encode_tagged(document));
-        document.encoded_plan = encode_plan({plan->get_version(), plan->get_contacts()});
+        document.encoded_plan = encode_plan(plan->derive_plan(plan->get_version(), {}));
         result->document = Buffer::copy_from(encode_tagged(document));
       },
       [this, result](const std::optional<Error>& error) {

@@ -29,10 +29,19 @@ class PlanServer {
     Buffer document;
     Buffer signatures_document;
   };
+  // The gateways usually have the same previous plan, and then share one reply.
+  struct GatewayReply {
+    std::uint64_t version = 0;
+    Bytes encoded_summary;
+    Buffer document;
+  };
   // WholePlan::signature_id, and the plan_version and plan_signature_id that the station had reported.
   using WholePlanOffer = std::tuple<std::uint64_t, std::uint64_t, std::optional<std::uint64_t>>;
 
   void start_next_reply();
+  void reply_to_gateway(NodeId gateway, const PlanSummary& summary);
+  void reply_to_station(NodeId station, PlanRequest request);
+  void submit_reply_job(std::function<void()> encode_reply, std::function<void(bool has_reply)> finish_reply);
   bool update_whole_plan();  // Returns whether whole_plan_ is current.
 
   CustodyAgent& agent_;
@@ -40,6 +49,9 @@ class PlanServer {
   // At most two of each peer: one for its own part, and one that it forwards.
   std::deque<std::pair<NodeId, PlanRequest>> waiting_requests_;
   int running_reply_count_ = 0;
+  GatewayReply gateway_reply_;
+  bool is_encoding_gateway_reply_ = false;
+  Timer reply_expiry_timer_{context_.loop, [this] { gateway_reply_ = {}; }};
   WholePlan whole_plan_;
   bool is_signing_ = false;
   std::map<NodeId, WholePlanOffer> last_offers_;  // In the current contact.
