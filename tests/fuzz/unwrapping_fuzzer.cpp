@@ -76,7 +76,12 @@ void rewrite_run(PlainRun run) {
   for (const LzBlock& block : run.layout.blocks) text_bytes += block.text_bytes;
   run.text.resize(std::min(text_bytes, run.text.size()));
   std::vector<LzMatch> matches = decode_matches(run.layout, run.text, run.matches);
-  write_run({run.layout, run.text, std::move(matches)});
+  write_run({run.layout, run.text, matches});
+  // Hints of another part of the text.
+  const auto text_offset = static_cast<std::uint32_t>(run.text.size() % 64);
+  if (run.layout.format == LzFormat::kDeflate)
+    write_run(
+        {run.layout, run.text, decode_matches(run.layout, run.text, run.matches, {matches, text_offset})});
 }
 
 }  // namespace

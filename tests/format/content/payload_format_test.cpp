@@ -56,6 +56,8 @@ TEST(PayloadFormatTest, DecodesStoredPayloadsOfEveryMethod) {
       check_stored_payload("low-rank.payload", create_large_checkpoint(1), create_large_checkpoint(0)));
   methods.merge(
       check_stored_payload("unwrapped.payload", pack_fixture("shards"), {}, {BlockMethod::kUnwrapped}));
+  check_stored_payload("hinted-delta.payload", read_fixture("shards/gnu.gz"), read_fixture("shards/gnu.gz"),
+                       {.other_method = BlockMethod::kUnwrapped});
   check_stored_payload("unwrapped-delta.payload", read_fixture("shards/snappy.parquet"),
                        read_fixture("shards/zstd.parquet"), {BlockMethod::kUnwrapped});
   EXPECT_THAT(methods, testing::SizeIs(static_cast<int>(BlockMethod::kMaximum) + 1));

@@ -5,6 +5,7 @@
 
 #include "base/core/split_mix.h"
 #include "format/content/fixture_files.h"
+#include "format/content/lz77/match_coder.h"
 #include "format/content/memory_codec.h"
 #include "format/content/unwrapping/unwrapping_encoder.h"
 
@@ -50,6 +51,24 @@ inline MemoryPayload encode_delta_in_memory(ByteView file, ByteView base,
                                             std::size_t block_text_bytes = kUnwrappedTextBytes) {
   BaseSelector selector([&] { return create_memory_source(base); }, block_text_bytes);
   return unwrap_in_memory(file, {.block_text_bytes = block_text_bytes, .base = &selector});
+}
+
+// One block with the fixed code, and the matches that the preset predicts.
+inline LzRun create_deflate_run(std::string_view text, std::uint32_t preset) {
+  constexpr std::uint8_t kLastFixedBlock = 3;
+  LzRun run{{.format = LzFormat::kDeflate,
+             .blocks = {{static_cast<std::uint32_t>(text.size()), {kLastFixedBlock}}}},
+            {text.begin(), text.end()}};
+  run.matches = decode_matches(run.layout, run.text, {preset});
+  return run;
+}
+
+// Its trailer is zero.
+inline Bytes write_gzip_file(const LzRun& run) {
+  Bytes file = {0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 3};
+  std::ranges::copy(write_run(run), std::back_inserter(file));
+  file.resize(file.size() + 9);
+  return file;
 }
 
 // As a program writes it that does not know the size in advance.

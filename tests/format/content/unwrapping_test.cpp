@@ -105,6 +105,46 @@ TEST(UnwrappingTest, CodesARevisionAgainstBlocksWithinTheBasesStream) {
   EXPECT_LT(encode_delta_in_memory(file, base).bytes.size(), file.size() / 10);
 }
 
+std::string replace_middle_document(std::string text) {
+  return text.replace(text.size() / 2, 700, create_document(0));
+}
+
+TEST(UnwrappingTest, TakesMatchesFromTheBaseWhereTheirWindowIsUnchanged) {
+  const std::string text = create_documents(300 * kKibibyte);
+  const LzRun run = create_deflate_run(replace_middle_document(text), /*preset=*/0);
+  const Bytes base = write_gzip_file(create_deflate_run(text, /*preset=*/0));
+  const BaseBlocks bases = {
+      std::make_shared<BaseBlock>(StreamScanner(create_memory_source(base)).read_block(), ByteView())};
+  const std::vector<LzMatch> hints =
+      decode_text_delta(encode_text_delta(run.text, bases), create_base_block_reader(bases)).copied_matches;
+  EXPECT_GT(hints.size(), 0.7 * run.matches.size());
+  const auto get_key = [](const LzMatch& match) {
+    return std::tuple(match.position, match.distance, match.get_end());
+  };
+  EXPECT_TRUE(std::ranges::includes(run.matches, hints, {}, get_key, get_key));
+
+  // Preset 2 mispredicts most matches, so the corrections show where the search has run.
+  const CodedMatches coded = encode_matches(run, /*preset=*/2, SIZE_MAX, {hints}).value();
+  EXPECT_LT(coded.corrections.size(), encode_matches(run, /*preset=*/2).value().corrections.size() / 3);
+  EXPECT_TRUE(decode_matches(run.layout, run.text, coded, {hints}) == run.matches);
+}
+
+TEST(UnwrappingTest, CodesAGzipRevisionWhateverTheLevelOfItsBase) {
+  const std::string text = create_documents(200 * kKibibyte);
+  for (const std::uint32_t preset : {0, 2, 11}) {
+    // The second member's hints have an offset.
+    Bytes file = write_gzip_file(create_deflate_run(text.substr(0, 50'000), preset));
+    std::ranges::copy(write_gzip_file(create_deflate_run(replace_middle_document(text), preset)),
+                      std::back_inserter(file));
+    for (const std::uint32_t base_preset : {preset, 3U}) {
+      const Bytes base = write_gzip_file(create_deflate_run(text, base_preset));
+      const MemoryPayload delta = encode_delta_in_memory(file, base);
+      EXPECT_TRUE(decode_in_memory(delta, base) == file) << preset << " " << base_preset;
+      EXPECT_LT(delta.bytes.size(), file.size() / 40) << preset << " " << base_preset;
+    }
+  }
+}
+
 TEST(UnwrappingTest, CopiesImagesFromTheBase) {
   const Bytes base = read_shard("images.tar");
   const Bytes file(base.begin() + 100, base.end());
@@ -234,6 +274,17 @@ TEST(UnwrappingTest, KeepsThePredictionsOfEveryPreset) {
   }
   EXPECT_EQ(format_hex(hasher.get_digest()),
             "30e6477481e6fc3d2b4adde86281fd219bcfe1d9ee9f9de105e0760758b88561");
+}
+
+// The digest is from a search that followed only the writer's own chain.
+TEST(UnwrappingTest, PredictsDeflateMatchesAsTheWritersChainDoes) {
+  const std::string text = create_documents(100 * kKibibyte) + create_documents(3000) +
+                           std::string(2000, 'a') + create_document(2) + revise_documents(100 * kKibibyte);
+  Sha256Hasher hasher;
+  for (std::uint32_t preset = 0; preset < count_presets(LzFormat::kDeflate); ++preset)
+    hasher.append_bytes(write_run(create_deflate_run(text, preset)));
+  EXPECT_EQ(format_hex(hasher.get_digest()),
+            "5efdfc89ddaea60ec065a1f74852e92cdd92e80e1a1e43e3203b1d4db0c05712");
 }
 
 }  // namespace

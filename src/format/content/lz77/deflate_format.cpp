@@ -52,9 +52,13 @@ PrefixTable build_deflate_table(std::span<const Codeword> code) {
   return table;
 }
 
-std::uint32_t read_deflate_symbol(const PrefixTable& table, BitReader& input) {
+[[noreturn, gnu::noinline]] void reject_codeword() {
+  throw Error(ErrorCode::kMalformedData, "a deflate block has an unassigned codeword");
+}
+
+[[gnu::always_inline]] inline std::uint32_t read_deflate_symbol(const PrefixTable& table, BitReader& input) {
   const PrefixEntry entry = table.entries[input.peek_bits(table.index_bits)];
-  if (entry.length == 0) throw Error(ErrorCode::kMalformedData, "a deflate block has an unassigned codeword");
+  if (entry.length == 0) reject_codeword();
   input.skip_bits(entry.length);
   return entry.symbol;
 }
@@ -125,11 +129,12 @@ std::uint32_t read_deflate_value(std::uint32_t symbol, int mantissa_bits, BitRea
   return ((symbol - (extra_bits << mantissa_bits)) << extra_bits) + input.read_bits(extra_bits);
 }
 
-void write_deflate_value(std::uint32_t value, int mantissa_bits, std::span<const Codeword> code,
-                         BitWriter& output) {
+[[gnu::always_inline]] inline void write_deflate_value(std::uint32_t value, int mantissa_bits,
+                                                       std::span<const Codeword> code, BitWriter& output) {
   const int extra_bits = std::max(static_cast<int>(std::bit_width(value)) - 1 - mantissa_bits, 0);
-  write_symbol(code, (extra_bits << mantissa_bits) + (value >> extra_bits), output);
-  output.write_bits(get_low_bits(value, extra_bits), extra_bits);
+  const Codeword codeword = get_codeword(code, (extra_bits << mantissa_bits) + (value >> extra_bits));
+  output.write_bits(codeword.bits | get_low_bits(value, extra_bits) << codeword.length,
+                    codeword.length + extra_bits);
 }
 
 int count_state_bits(ByteView state) {

@@ -1,7 +1,5 @@
 #include "format/content/lz77/lz_parser.h"
 
-#include <cstring>
-
 namespace obt {
 
 void LzParser::resume_stream(ByteView initial_state, ByteView window) {
@@ -42,28 +40,17 @@ ParsedRun LzParser::parse_run(ByteView input, const RunLimits& limits) {
 void LzParser::grow_text(std::size_t size) {
   if (get_block_text_bytes() + size > kMaximumLzBlockTextBytes)
     throw Error(ErrorCode::kMalformedData, "a block's text exceeds {} bytes", kMaximumLzBlockTextBytes);
-  if (text_.size() < text_end_ + size) text_.resize(text_end_ + size + text_end_ / 4 + 4 * kKibibyte);
-  capacity_end_ = std::min(text_.size(), block_begin_ + kMaximumLzBlockTextBytes);
+  if (text_.size() < text_end_ + size + kCopyBytes)
+    text_.resize(text_end_ + size + text_end_ / 4 + 4 * kKibibyte);
+  capacity_end_ = std::min(text_.size() - kCopyBytes, block_begin_ + kMaximumLzBlockTextBytes);
 }
 
-void LzParser::append_literals(ByteView bytes) {
-  if (!bytes.empty()) std::memcpy(extend_text(bytes.size()), bytes.data(), bytes.size());
+void LzParser::reject_literals(std::size_t count, std::size_t available_count) {
+  throw Error(ErrorCode::kMalformedData, "a block needs {} literals, but has {}", count, available_count);
 }
 
-void LzParser::append_match(std::uint32_t length, std::uint32_t distance, std::uint32_t repeat_code) {
-  if (distance == 0 || distance > std::min<std::size_t>(text_end_, window_bytes_))
-    throw Error(ErrorCode::kMalformedData, "a match has distance={} outside its window", distance);
-  const std::uint32_t position = text_end_ - run_begin_;
-  const bool continues_match = merges_matches_ && get_block_text_bytes() > 0 && !matches_.empty() &&
-                               matches_.back().get_end() == position && matches_.back().distance == distance;
-  std::uint8_t* output = extend_text(length);
-  const std::uint8_t* source = output - distance;
-  for (std::uint32_t index = 0; index < length; ++index) output[index] = source[index];
-  if (continues_match) {
-    matches_.back().length += length;
-  } else {
-    matches_.push_back({position, distance, length, repeat_code});
-  }
+void LzParser::reject_distance(std::uint32_t distance) {
+  throw Error(ErrorCode::kMalformedData, "a match has distance={} outside its window", distance);
 }
 
 }  // namespace obt

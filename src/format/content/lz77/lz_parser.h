@@ -1,6 +1,8 @@
 // Decompresses one stream into runs, and records the choices of its writer. Any input is safe.
 #pragma once
 
+#include <cstring>
+
 #include "format/content/lz77/lz_run.h"
 
 namespace obt {
@@ -44,8 +46,39 @@ class LzParser {
   virtual void decode_state(ByteView state) = 0;
   // Appends the block's text. These three throw kMalformedData.
   virtual ParsedBlock parse_block(ByteView input) = 0;
-  void append_literals(ByteView bytes);
-  void append_match(std::uint32_t length, std::uint32_t distance, std::uint32_t repeat_code = 0);
+  void append_literals(ByteView bytes) { append_literals(bytes, bytes.size()); }
+  // The first `count` of `bytes`. Most counts are small, and one copy of a fixed size needs no branch on
+  // them.
+  void append_literals(ByteView bytes, std::size_t count) {
+    if (count > bytes.size()) reject_literals(count, bytes.size());
+    std::uint8_t* output = extend_text(count);
+    if (count <= kCopyBytes && bytes.size() >= kCopyBytes) {
+      std::memcpy(output, bytes.data(), kCopyBytes);
+    } else {
+      std::copy_n(bytes.data(), count, output);
+    }
+  }
+  void append_match(std::uint32_t length, std::uint32_t distance, std::uint32_t repeat_code = 0) {
+    if (distance == 0 || distance > std::min<std::size_t>(text_end_, window_bytes_))
+      reject_distance(distance);
+    const std::uint32_t position = text_end_ - run_begin_;
+    const bool continues_match = merges_matches_ && !matches_.empty() &&
+                                 matches_.back().distance == distance &&
+                                 matches_.back().get_end() == position && get_block_text_bytes() > 0;
+    std::uint8_t* output = extend_text(length);
+    const std::uint8_t* source = output - distance;
+    if (distance >= kCopyBytes) {
+      for (std::uint32_t index = 0; index < length; index += kCopyBytes)
+        std::memcpy(output + index, source + index, kCopyBytes);
+    } else {
+      for (std::uint32_t index = 0; index < length; ++index) output[index] = source[index];
+    }
+    if (continues_match) {
+      matches_.back().length += length;
+    } else {
+      matches_.push_back({position, distance, length, repeat_code});
+    }
+  }
 
   void append_literal(std::uint8_t byte) { *extend_text(1) = byte; }
   std::size_t get_block_text_bytes() const { return text_end_ - block_begin_; }
@@ -53,8 +86,12 @@ class LzParser {
   bool merges_matches_ = false;
 
  private:
+  static constexpr std::size_t kCopyBytes = 16;  // text_ has this many bytes after capacity_end_.
+
+  [[noreturn]] static void reject_literals(std::size_t count, std::size_t available_count);
+  [[noreturn]] static void reject_distance(std::uint32_t distance);
   std::uint8_t* extend_text(std::size_t size) {
-    if (size > capacity_end_ - text_end_) grow_text(size);
+    if (text_end_ + size >= capacity_end_) grow_text(size);
     return &text_[std::exchange(text_end_, text_end_ + size)];
   }
   void grow_text(std::size_t size);

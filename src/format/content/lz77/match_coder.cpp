@@ -11,25 +11,31 @@ constexpr std::uint32_t kMinimumJobBytes = 512 * kKibibyte;
 // The encoder tries other variants only for such a large block, and if it has this many bytes of corrections.
 constexpr std::size_t kMinimumTrialBlockBytes = 8 * kKibibyte;
 constexpr std::size_t kMinimumTrialCorrectionBytes = 12;
+constexpr std::uint32_t kMaximumHintedLiteralCount = 1024;  // After a longer gap, hints may be missing.
 
-std::unique_ptr<MatchFinder> create_finder(const LzLayout& layout, ByteView text, std::uint32_t preset) {
+std::unique_ptr<MatchFinder> create_finder(const LzLayout& layout, ByteView text, std::uint32_t preset,
+                                           bool can_undo) {
   if (preset >= count_presets(layout.format) || layout.window_bytes > kMaximumLzWindowBytes)
     throw Error(ErrorCode::kMalformedData, "a run has preset={} window_bytes={}", preset,
                 layout.window_bytes);
-  if (layout.format == LzFormat::kSnappy) return create_snappy_finder(text, preset);
+  if (layout.format == LzFormat::kSnappy) return create_snappy_finder(text, preset, can_undo);
   if (layout.format == LzFormat::kDeflate) return create_deflate_finder(text, preset);
-  return create_zstd_finder(text, preset, layout.window_bytes);
+  return create_zstd_finder(text, preset, layout.window_bytes, can_undo);
 }
 
 // The syntax of the corrections. The decoder passes no actual values.
 template <bool kIsEncoder>
 class MatchCoder {
  public:
-  MatchCoder(const LzLayout& layout, std::unique_ptr<MatchFinder> finder, ByteView input = {})
+  MatchCoder(const LzLayout& layout, std::unique_ptr<MatchFinder> finder, const MatchHints& hints,
+             ByteView input = {})
       : is_zstd_(layout.format == LzFormat::kZstd),
         window_bytes_(layout.window_bytes),
         finder_(std::move(finder)),
-        coder_(input) {}
+        coder_(input),
+        hints_(std::ranges::lower_bound(hints.matches, hints.text_offset, {}, &LzMatch::position),
+               hints.matches.end()),
+        hint_offset_(hints.text_offset) {}
 
   MatchCoder copy_coder() const {
     MatchCoder copy = *this;
@@ -80,6 +86,13 @@ class MatchCoder {
   }
 
   LzMatch predict_match(std::uint32_t anchor, std::uint32_t limit) {
+    while (hints_.size() > 1 && hints_[0].get_end() < hint_offset_ + anchor) hints_ = hints_.subspan(1);
+    if (hints_.size() > 1 && hints_[0].get_end() == hint_offset_ + anchor &&
+        hints_[1].position - hints_[0].get_end() <= kMaximumHintedLiteralCount) {
+      LzMatch match = hints_[1];
+      match.position -= hint_offset_;
+      return match.position < end_ ? match : LzMatch{end_};
+    }
     return finder_->find_match(anchor, limit).value_or(LzMatch{end_});
   }
 
@@ -127,6 +140,8 @@ class MatchCoder {
   std::uint32_t window_bytes_;
   std::shared_ptr<MatchFinder> finder_;
   BinaryCoder<kIsEncoder> coder_;
+  std::span<const LzMatch> hints_;
+  std::uint32_t hint_offset_;
   std::uint32_t end_ = 0;
   std::uint32_t next_job_begin_ = 1;
   std::uint32_t variant_ = 0;
@@ -180,10 +195,12 @@ std::uint32_t count_presets(LzFormat format) {
                     kZstdPresetCount}[static_cast<std::size_t>(format)];
 }
 
-std::optional<CodedMatches> encode_matches(const LzRun& run, std::uint32_t preset, std::size_t sample_bytes) {
+std::optional<CodedMatches> encode_matches(const LzRun& run, std::uint32_t preset, std::size_t sample_bytes,
+                                           const MatchHints& hints) {
   std::vector<LzBlockView> blocks = list_block_views(run);
   std::erase_if(blocks, [&](const LzBlockView& block) { return block.begin > sample_bytes; });
-  MatchCoder<true> coder(run.layout, create_finder(run.layout, blocks.back().text, preset));
+  MatchCoder<true> coder(run.layout, create_finder(run.layout, blocks.back().text, preset, /*can_undo=*/true),
+                         hints);
   try {
     for (const LzBlockView& block : blocks) encode_block_matches(run, block, coder);
   } catch (const Error&) {
@@ -192,9 +209,12 @@ std::optional<CodedMatches> encode_matches(const LzRun& run, std::uint32_t prese
   return CodedMatches{preset, coder.take_bytes()};
 }
 
-std::vector<LzMatch> decode_matches(const LzLayout& layout, ByteView text, const CodedMatches& coded) {
-  MatchCoder<false> coder(layout, create_finder(layout, text, coded.preset), coded.corrections);
+std::vector<LzMatch> decode_matches(const LzLayout& layout, ByteView text, const CodedMatches& coded,
+                                    const MatchHints& hints) {
+  MatchCoder<false> coder(layout, create_finder(layout, text, coded.preset, /*can_undo=*/false), hints,
+                          coded.corrections);
   std::vector<LzMatch> matches;
+  matches.reserve(text.size() / 6);  // Enough for most text.
   for (std::uint32_t begin = 0; const LzBlock& block : layout.blocks) {
     if (block.text_bytes > std::min(text.size() - begin, kMaximumLzBlockTextBytes))
       throw Error(ErrorCode::kMalformedData, "a block has text_bytes={} beyond its run's text",

@@ -67,13 +67,17 @@ class MatchFinder {
 // A hash table of positions whose last changes can be undone.
 class PositionTable {
  public:
+  explicit PositionTable(bool can_undo) : can_undo_(can_undo) {}
+
   void reset_entries(int index_bits, std::uint32_t position) {
     entries_.assign(std::size_t{1} << index_bits, position);
     changes_.clear();
   }
   std::uint32_t get_entry(std::size_t index) const { return entries_[index]; }
   std::uint32_t exchange_entry(std::size_t index, std::uint32_t position) {
-    return changes_.emplace_back(index, std::exchange(entries_[index], position)).second;
+    const std::uint32_t previous = std::exchange(entries_[index], position);
+    if (can_undo_) record_change(index, previous);
+    return previous;
   }
   void set_entry(std::size_t index, std::uint32_t position) { entries_[index] = position; }  // Not undone.
   void keep_changes() { changes_.clear(); }
@@ -82,19 +86,25 @@ class PositionTable {
   }
 
  private:
+  [[gnu::noinline]] void record_change(std::uint32_t index, std::uint32_t previous) {
+    changes_.emplace_back(index, previous);
+  }
+
+  bool can_undo_;
   std::vector<std::uint32_t> entries_;
   std::vector<std::pair<std::uint32_t, std::uint32_t>> changes_;
 };
 
-// A preset stands for a writer and its level. The functions require preset < the format's count.
+// A preset stands for a writer and its level. The functions require preset < the format's count. Only the
+// encoder needs can_undo, for undo_search().
 inline constexpr std::uint32_t kSnappyPresetCount = 5;
 inline constexpr std::uint32_t kDeflatePresetCount = 20;
 inline constexpr std::uint32_t kZstdPresetCount = 4;
-std::unique_ptr<MatchFinder> create_snappy_finder(ByteView text, std::uint32_t preset);
+std::unique_ptr<MatchFinder> create_snappy_finder(ByteView text, std::uint32_t preset, bool can_undo);
 // Its searches throw kMalformedData once they have taken too many steps for the size of the text.
 std::unique_ptr<MatchFinder> create_deflate_finder(ByteView text, std::uint32_t preset);
 std::unique_ptr<MatchFinder> create_zstd_finder(ByteView text, std::uint32_t preset,
-                                                std::uint32_t window_bytes);
+                                                std::uint32_t window_bytes, bool can_undo);
 
 // A thread of zstd indexes this much of the text before its job.
 constexpr std::uint32_t compute_job_overlap_bytes(std::uint32_t window_bytes) { return window_bytes / 8; }

@@ -21,10 +21,18 @@ struct PrefixTable {
   std::vector<PrefixEntry> entries;
 };
 
+[[noreturn, gnu::noinline]] inline void reject_huffman_symbol(std::size_t symbol) {
+  throw Error(ErrorCode::kMalformedData, "a Huffman code lacks symbol {}", symbol);
+}
+
+inline Codeword get_codeword(std::span<const Codeword> code, std::size_t symbol) {
+  if (symbol >= code.size() || code[symbol].length == 0) reject_huffman_symbol(symbol);
+  return code[symbol];
+}
+
 inline void write_symbol(std::span<const Codeword> code, std::size_t symbol, BitWriter& output) {
-  if (symbol >= code.size() || code[symbol].length == 0)
-    throw Error(ErrorCode::kMalformedData, "a Huffman code lacks symbol {}", symbol);
-  output.write_bits(code[symbol].bits, code[symbol].length);
+  const Codeword codeword = get_codeword(code, symbol);
+  output.write_bits(codeword.bits, codeword.length);
 }
 
 }  // namespace obt

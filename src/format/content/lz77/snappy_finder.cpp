@@ -20,9 +20,10 @@ constexpr std::uint32_t kSnappyMultiplier = 0x1e35a7bd;
 constexpr std::uint32_t kSnappyMarginBytes = 15;  // No match is sought this close to the end of a fragment.
 constexpr std::uint32_t kSkipScale = 32;
 
-class SnappyFinder : public MatchFinder {
+class SnappyFinder final : public MatchFinder {
  public:
-  SnappyFinder(ByteView text, SnappyPreset preset) : MatchFinder(text), preset_(preset) {}
+  SnappyFinder(ByteView text, SnappyPreset preset, bool can_undo)
+      : MatchFinder(text), preset_(preset), table_(can_undo) {}
 
   void begin_block(const FinderBlock& block) override {
     block_ = block;
@@ -89,8 +90,8 @@ class SnappyFinder : public MatchFinder {
 
 }  // namespace
 
-std::unique_ptr<MatchFinder> create_snappy_finder(ByteView text, std::uint32_t preset) {
-  return std::make_unique<SnappyFinder>(text, kSnappyPresets.at(preset));
+std::unique_ptr<MatchFinder> create_snappy_finder(ByteView text, std::uint32_t preset, bool can_undo) {
+  return std::make_unique<SnappyFinder>(text, kSnappyPresets.at(preset), can_undo);
 }
 
 }  // namespace obt

@@ -46,7 +46,9 @@ class SnappyParser : public LzParser {
       case kSnappyLiterals: {
         const std::size_t last_index =
             value < kInlineLiteralLimit ? value : read_snappy_integer(input, value - kInlineLiteralLimit + 1);
-        return append_literals(input.read_raw(last_index + 1));
+        append_literals(input.get_remaining(), last_index + 1);
+        input.read_raw(last_index + 1);
+        return;
       }
       case kSnappyShortCopy:
         return append_match((value & 7) + kMinimumShortCopyBytes,

@@ -124,24 +124,8 @@ FseTable FseTable::read_description(Decoder& input, std::size_t symbol_count, in
   return {counts, accuracy_bits};
 }
 
-std::span<const std::uint16_t> FseTable::list_symbol_states(std::size_t symbol) const {
-  if (symbol + 1 >= symbol_offsets_.size() || symbol_offsets_[symbol] == symbol_offsets_[symbol + 1])
-    throw Error(ErrorCode::kMalformedData, "a zstd FSE table lacks symbol {}", symbol);
-  return std::span(sorted_states_).first(symbol_offsets_[symbol + 1]).subspan(symbol_offsets_[symbol]);
-}
-
-std::uint32_t FseTable::get_lowest_state(std::size_t symbol) const {
-  return list_symbol_states(symbol).front();
-}
-
-std::uint32_t FseTable::write_transition(std::size_t symbol, std::uint32_t next_state,
-                                         BitWriter& output) const {
-  const std::span<const std::uint16_t> states = list_symbol_states(symbol);
-  const std::uint32_t value = next_state + states_.size();
-  int bit_count = accuracy_bits_ + 1 - count_value_bits(states.size());
-  bit_count -= value >> bit_count < states.size();
-  output.write_bits(get_low_bits(value, bit_count), bit_count);
-  return states[(value >> bit_count) - states.size()];
+void FseTable::reject_symbol(std::size_t symbol) {
+  throw Error(ErrorCode::kMalformedData, "a zstd FSE table lacks symbol {}", symbol);
 }
 
 ByteView ZstdHuffmanCode::read_description(Decoder& input) {

@@ -47,9 +47,16 @@ class FseTable {
     return states_[state].baseline + input.read_bits(states_[state].bit_count);
   }
   // Writers start with the last symbol, and choose this state for it.
-  std::uint32_t get_lowest_state(std::size_t symbol) const;
+  std::uint32_t get_lowest_state(std::size_t symbol) const { return list_symbol_states(symbol).front(); }
   // Writes the bits that lead from the returned state of `symbol` to next_state.
-  std::uint32_t write_transition(std::size_t symbol, std::uint32_t next_state, BitWriter& output) const;
+  std::uint32_t write_transition(std::size_t symbol, std::uint32_t next_state, BitWriter& output) const {
+    const std::span<const std::uint16_t> states = list_symbol_states(symbol);
+    const std::uint32_t value = next_state + (1U << accuracy_bits_);
+    int bit_count = accuracy_bits_ + 1 - static_cast<int>(std::bit_width(states.size()));
+    bit_count -= value >> bit_count < states.size();
+    output.write_bits(get_low_bits(value, bit_count), bit_count);
+    return states[(value >> bit_count) - states.size()];
+  }
 
  private:
   struct State {
@@ -58,7 +65,12 @@ class FseTable {
     std::uint8_t symbol = 0;
   };
 
-  std::span<const std::uint16_t> list_symbol_states(std::size_t symbol) const;
+  [[noreturn]] static void reject_symbol(std::size_t symbol);
+  std::span<const std::uint16_t> list_symbol_states(std::size_t symbol) const {
+    if (symbol + 1 >= symbol_offsets_.size() || symbol_offsets_[symbol] == symbol_offsets_[symbol + 1])
+      reject_symbol(symbol);
+    return std::span(sorted_states_).first(symbol_offsets_[symbol + 1]).subspan(symbol_offsets_[symbol]);
+  }
 
   int accuracy_bits_;
   std::vector<State> states_;

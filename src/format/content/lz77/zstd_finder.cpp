@@ -28,10 +28,14 @@ constexpr std::uint32_t kNoPosition = UINT32_MAX;
 // match at the next position always replaced a short match.
 enum ZstdVariant : std::uint32_t { kContiguousWindow, kWrappedWindow, kContiguousWindowBefore157 };
 
-class ZstdFinder : public MatchFinder {
+class ZstdFinder final : public MatchFinder {
  public:
-  ZstdFinder(ByteView text, ZstdParameters parameters, std::uint32_t window_bytes)
-      : MatchFinder(text), parameters_(parameters), window_bytes_(window_bytes) {
+  ZstdFinder(ByteView text, ZstdParameters parameters, std::uint32_t window_bytes, bool can_undo)
+      : MatchFinder(text),
+        parameters_(parameters),
+        window_bytes_(window_bytes),
+        short_table_(can_undo),
+        long_table_(can_undo) {
     reset_tables();
   }
 
@@ -195,6 +199,9 @@ class ZstdFinder : public MatchFinder {
       probe_position_ = position;
       const std::uint32_t short_source = insert_short(position);
       const std::uint32_t long_source = insert_long(position);
+      // The window exceeds the L2 cache, and unpredictable branches separate these two loads.
+      __builtin_prefetch(&text_[std::min(short_source, position)]);
+      __builtin_prefetch(&text_[std::min(long_source, position)]);
       if (repeats_at(position + 1, last_distance_))
         return LzMatch{position + 1, last_distance_, measure_match(position + 1, last_distance_), 1};
       const std::uint32_t next = position + step;
@@ -233,14 +240,14 @@ class ZstdFinder : public MatchFinder {
 }  // namespace
 
 std::unique_ptr<MatchFinder> create_zstd_finder(ByteView text, std::uint32_t preset,
-                                                std::uint32_t window_bytes) {
+                                                std::uint32_t window_bytes, bool can_undo) {
   const std::size_t size_class =
       std::ranges::lower_bound(kSizeClassLimits, window_bytes) - kSizeClassLimits.begin();
   ZstdParameters parameters = kZstdParameters[size_class].at(preset);
   const int window_bits = static_cast<int>(std::bit_width(std::max(window_bytes, 64U) - 1));
   parameters.index_bits = std::min(parameters.index_bits, window_bits + (parameters.long_index_bits == 0));
   parameters.long_index_bits = std::min(parameters.long_index_bits, window_bits + 1);
-  return std::make_unique<ZstdFinder>(text, parameters, window_bytes);
+  return std::make_unique<ZstdFinder>(text, parameters, window_bytes, can_undo);
 }
 
 }  // namespace obt

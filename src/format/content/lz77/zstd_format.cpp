@@ -40,12 +40,24 @@ struct SequenceField {
       : extra_bits(bits), predefined_counts(counts), predefined_accuracy_bits(accuracy_bits) {
     for (std::size_t symbol = 0; symbol < bits.size(); minimum += 1 << bits[symbol++])
       baselines[symbol] = minimum;
+    for (std::uint32_t value = 0; value < kSmallValueCount; ++value) symbols[value] = search_symbol(value);
+    bias = baselines[bits.size() - 1] - (1 << bits.back());
+    for (int width = 1; width <= 32; ++width)
+      symbols[kSmallValueCount + width] = search_symbol((1U << (width - 1)) + bias);
   }
 
-  std::size_t find_symbol(std::uint32_t value) const {  // SIZE_MAX below the minimum.
+  constexpr std::uint8_t search_symbol(std::uint32_t value) const {  // UINT8_MAX below the minimum.
     return std::upper_bound(baselines.begin(), baselines.begin() + extra_bits.size(), value) -
            baselines.begin() - 1;
   }
+  // Each symbol of the larger values has a power of two, plus `bias`, as its baseline.
+  std::uint8_t find_symbol(std::uint32_t value) const {
+    return symbols[value < kSmallValueCount ? value : kSmallValueCount + std::bit_width(value - bias)];
+  }
+
+  static constexpr std::uint32_t kSmallValueCount = 256;
+  std::array<std::uint8_t, kSmallValueCount + 33> symbols{};
+  std::uint32_t bias = 0;
 
   ByteView extra_bits;
   std::array<std::uint32_t, kMatchLengthBits.size()> baselines{};
@@ -241,29 +253,32 @@ class ZstdParser : public LzParser {
     const ByteView section = input.get_remaining();
     const SequencesHeader sequences = read_sequences_header(input, state_.tables);
     append_view(headers, get_consumed_bytes(section, input));
-    Decoder unread_literals(literals);
+    ByteView unread_literals = literals;
     if (sequences.count > 0)
       parse_sequences(sequences, BackwardBitReader(input.get_remaining()), unread_literals);
-    append_literals(unread_literals.get_remaining());
+    append_literals(unread_literals);
   }
 
   // RFC 8878, 3.1.1.3.2.1.2.
-  void parse_sequences(const SequencesHeader& header, BackwardBitReader input, Decoder& literals) {
+  void parse_sequences(const SequencesHeader& header, BackwardBitReader input, ByteView& literals) {
     SequenceValues states{};
     for (std::size_t index = 0; index < states.size(); ++index)
       states[index] = input.read_bits(header.tables[index].get_accuracy_bits());
     for (std::size_t remaining = header.count; remaining-- > 0;) {
       SequenceValues values{};
+#pragma GCC unroll 3
       for (const auto index : {kOffsetField, kMatchLengthField, kLiteralLengthField}) {
         const SequenceField& field = kSequenceFields[index];
         const std::uint8_t symbol = header.tables[index].get_symbol(states[index]);
         values[index] = field.baselines[symbol] + input.read_bits(field.extra_bits[symbol]);
       }
       const auto [literal_count, offset_value, length] = values;
-      append_literals(literals.read_raw(literal_count));
+      append_literals(literals, literal_count);
+      literals = literals.subspan(literal_count);
       append_match(length, resolve_distance(offset_value, literal_count),
                    offset_value <= kRepeatCodeCount ? offset_value : 0);
       if (remaining == 0) break;
+#pragma GCC unroll 3
       for (const auto index : {kLiteralLengthField, kMatchLengthField, kOffsetField})
         states[index] = header.tables[index].read_next_state(states[index], input);
     }
@@ -294,12 +309,14 @@ Bytes encode_sequences(const std::vector<FseTable>& tables, const LzBlockView& b
         match.position - (match_index == 0 ? block.begin : block.matches[match_index - 1].get_end()),
         match.repeat_code != 0 ? match.repeat_code : match.distance + kRepeatCodeCount, match.length};
     std::array<std::size_t, kSequenceFields.size()> symbols{};
+#pragma GCC unroll 3
     for (const auto index : {kOffsetField, kMatchLengthField, kLiteralLengthField}) {
-      symbols[index] = std::min<std::size_t>(kSequenceFields[index].find_symbol(values[index]), UINT8_MAX);
+      symbols[index] = kSequenceFields[index].find_symbol(values[index]);
       states[index] = match_index + 1 == block.matches.size()
                           ? tables[index].get_lowest_state(symbols[index])
                           : tables[index].write_transition(symbols[index], states[index], output);
     }
+#pragma GCC unroll 3
     for (const auto index : {kLiteralLengthField, kMatchLengthField, kOffsetField}) {
       const SequenceField& field = kSequenceFields[index];
       const int bit_count = field.extra_bits[symbols[index]];
@@ -312,12 +329,21 @@ Bytes encode_sequences(const std::vector<FseTable>& tables, const LzBlockView& b
 }
 
 Bytes collect_literals(const LzBlockView& block) {
-  Bytes literals;
+  constexpr std::size_t kCopyBytes = 16;  // A copy of a fixed size needs no branch on the number of literals.
+  Bytes literals(block.text.size() - block.begin);
+  std::uint8_t* output = literals.data();
   std::uint32_t anchor = block.begin;
   for (const LzMatch& match : block.matches) {
-    append_view(literals, block.text.subspan(anchor, match.position - anchor));
+    const std::size_t count = match.position - anchor;
+    if (count <= kCopyBytes && anchor + kCopyBytes <= block.text.size()) {
+      std::memcpy(output, &block.text[anchor], kCopyBytes);
+    } else {
+      std::memcpy(output, &block.text[anchor], count);
+    }
+    output += count;
     anchor = match.get_end();
   }
+  literals.resize(output - literals.data());
   append_view(literals, block.text.subspan(anchor));
   return literals;
 }

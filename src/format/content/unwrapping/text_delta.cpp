@@ -105,12 +105,33 @@ std::unique_ptr<LzParser> resume_parser(const BaseRun& run) {
   return parser;
 }
 
+struct BaseText {
+  Bytes text;
+  std::vector<LzMatch> deflate_matches;
+};
+
+template <typename T>
+void append_elements(std::vector<T>& elements, std::vector<T> appended) {
+  if (elements.empty()) return elements.swap(appended);
+  elements.insert(elements.end(), appended.begin(), appended.end());
+}
+
+// `source` is a range of the base's text, which the text has from `position` on.
+void copy_matches(std::span<const LzMatch> matches, Range source, std::size_t position,
+                  std::vector<LzMatch>& copied) {
+  for (auto match =
+           std::ranges::lower_bound(matches, source.begin + kDeflateWindowBytes, {}, &LzMatch::position);
+       match != matches.end() && match->get_end() + kMaximumDeflateMatchBytes <= source.end; ++match)
+    copied.emplace_back(*match).position += position - source.begin;
+}
+
 // `parser` is that of the previous run.
-Bytes decode_base_text(const BaseDescription& base, const RangeReader& read_base,
-                       std::unique_ptr<LzParser>& parser) {
+BaseText decode_base_text(const BaseDescription& base, const RangeReader& read_base,
+                          std::unique_ptr<LzParser>& parser) {
   const Bytes bytes = read_described_bytes(base, read_base);
   Decoder input(bytes);
-  Bytes text;
+  BaseText result;
+  Bytes& text = result.text;
   std::size_t item_count = 0;
   for (const auto& [size_bytes, run] : base.segments) {
     const std::size_t text_bytes = run ? run->text_bytes : size_bytes;
@@ -127,10 +148,13 @@ Bytes decode_base_text(const BaseDescription& base, const RangeReader& read_base
         throw Error(ErrorCode::kMalformedData, "a run of the base does not have text_bytes={}", text_bytes);
     }
     const ByteView segment = input.read_raw(size_bytes);
-    const ByteView segment_text = run ? parsed.run.text : segment;
-    text.insert(text.end(), segment_text.begin(), segment_text.end());
+    if (run && parsed.run.layout.format == LzFormat::kDeflate) {
+      for (LzMatch& match : parsed.run.matches) match.position += text.size();
+      append_elements(result.deflate_matches, std::move(parsed.run.matches));
+    }
+    append_elements(text, run ? std::move(parsed.run.text) : Bytes(segment.begin(), segment.end()));
   }
-  return text;
+  return result;
 }
 
 }  // namespace
@@ -205,16 +229,20 @@ Bytes encode_text_delta(ByteView text, const BaseBlocks& bases) {
   return encode_value(delta);
 }
 
-Bytes decode_text_delta(ByteView bytes, const RangeReader& read_base) {
+DecodedText decode_text_delta(ByteView bytes, const RangeReader& read_base) {
   const auto delta = decode_value<TextDelta>(bytes);
   if (delta.bases.size() > kMaximumBaseBlockCount)
     throw Error(ErrorCode::kMalformedData, "a delta describes {} ranges of its base", delta.bases.size());
-  std::array<Bytes, kMaximumBaseBlockCount> base_texts;
+  std::array<BaseText, kMaximumBaseBlockCount> base_texts;
   std::unique_ptr<LzParser> parser;
   for (std::size_t index = 0; index < delta.bases.size(); ++index)
     base_texts[index] = decode_base_text(delta.bases[index], read_base, parser);
 
-  Bytes text;
+  DecodedText result;
+  Bytes& text = result.text;
+  std::size_t text_bytes = delta.literals.size();
+  for (const TextCopy& copy : delta.copies) text_bytes += copy.size_bytes;
+  text.reserve(std::min(text_bytes, kMaximumUnwrappedTextBytes));
   const auto append_text = [&](ByteView part) {
     if (text.size() + part.size() > kMaximumUnwrappedTextBytes)
       throw Error(ErrorCode::kMalformedData, "a delta's text exceeds {} bytes", kMaximumUnwrappedTextBytes);
@@ -226,13 +254,16 @@ Bytes decode_text_delta(ByteView bytes, const RangeReader& read_base) {
     if (copy.base_index >= delta.bases.size())
       throw Error(ErrorCode::kMalformedData, "a copy has base_index={}", copy.base_index);
     append_text(literals.read_raw(copy.literal_bytes));
-    Decoder source(base_texts[copy.base_index]);
-    source_ends[copy.base_index] =
-        source.read_raw(source_ends[copy.base_index] + copy.source_step).size() + copy.size_bytes;
+    const BaseText& base = base_texts[copy.base_index];
+    Decoder source(base.text);
+    const std::size_t begin = source.read_raw(source_ends[copy.base_index] + copy.source_step).size();
+    source_ends[copy.base_index] = begin + copy.size_bytes;
     append_text(source.read_raw(copy.size_bytes));
+    copy_matches(base.deflate_matches, {begin, begin + copy.size_bytes}, text.size() - copy.size_bytes,
+                 result.copied_matches);
   }
   append_text(literals.get_remaining());
-  return text;
+  return result;
 }
 
 RangeReader create_base_block_reader(BaseBlocks bases) {

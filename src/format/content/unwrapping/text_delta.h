@@ -68,8 +68,15 @@ std::uint64_t hash_text(ByteView text);
 
 std::size_t count_copyable_bytes(ByteView text, const BaseBlocks& bases);
 Bytes encode_text_delta(ByteView text, const BaseBlocks& bases);
+
+struct DecodedText {
+  Bytes text;
+  // The base's deflate matches whose window and lookahead were copied with them, at their new positions.
+  std::vector<LzMatch> copied_matches;
+};
+
 // Any delta is safe. Throws kMalformedData if it is invalid, and kNotFound if the base differs.
-Bytes decode_text_delta(ByteView bytes, const RangeReader& read_base);
+DecodedText decode_text_delta(ByteView bytes, const RangeReader& read_base);
 
 // Serves the ranges that a delta against `bases` describes.
 RangeReader create_base_block_reader(BaseBlocks bases);

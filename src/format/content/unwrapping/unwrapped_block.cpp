@@ -15,6 +15,7 @@ constexpr double kGoodCorrectionFraction = 0.002;  // No other preset is tried b
 constexpr std::size_t kPresetSampleBytes = 192 * kKibibyte;
 constexpr std::size_t kMinimumPresetTrialBytes = 16 * kKibibyte;  // For the tables of a finder.
 constexpr std::int64_t kPresetSearchBytes = 16 * kMebibyte;       // For each block.
+constexpr double kMaximumHintCostFraction = 0.0002;               // Of a run's bytes.
 constexpr std::size_t kMinimumStoredSegmentBytes = 4 * kKibibyte;
 
 struct TextSegment {
@@ -43,7 +44,14 @@ struct JpegSegment {
   OBT_FIELDS(size_bytes, body)
 };
 
-using BodySegment = std::variant<TextSegment, StoredSegment, RunSegment, JpegSegment>;
+// Its predictions have the copied_matches of the text's delta as MatchHints.
+struct HintedRunSegment {
+  RunSegment run;
+
+  OBT_FIELDS(run)
+};
+
+using BodySegment = std::variant<TextSegment, StoredSegment, RunSegment, JpegSegment, HintedRunSegment>;
 
 struct CodedText {
   std::uint32_t size_bytes = 0;
@@ -124,15 +132,27 @@ BodySegment encode_other_segment(ByteView bytes) {
   return StoredSegment{{bytes.begin(), bytes.end()}};
 }
 
-CodedText encode_text(Bytes text, const BaseBlocks& bases) {
+// For a delta, it sets copied_matches unless that is null.
+CodedText encode_text(Bytes text, const BaseBlocks& bases, std::vector<LzMatch>* copied_matches) {
   Bytes delta = bases.empty() ? Bytes() : encode_text_delta(text, bases);
   // The zeros of the bases' windows cost almost nothing.
   const bool is_delta = !delta.empty() && delta.size() <= kMaximumUnwrappedTextBytes &&
                         delta.size() - std::ranges::count(delta, 0) < text.size();
   if (is_delta) text = std::move(delta);
+  if (is_delta && copied_matches != nullptr)
+    *copied_matches = decode_text_delta(text, create_base_block_reader(bases)).copied_matches;
   const std::uint32_t size_bytes = text.size();
   std::optional<Bytes> body = text.empty() ? std::nullopt : compress_bzip3(text);
   return {size_bytes, body && body->size() < size_bytes ? *std::move(body) : std::move(text), is_delta};
+}
+
+// Hints save the decoder most of its search. They are wrong if the base has another writer or level.
+void apply_hints(BodySegment& segment, const ScannedSegment& scanned, const MatchHints& hints) {
+  RunSegment& run = std::get<RunSegment>(segment);
+  std::optional<CodedMatches> matches = encode_matches(*scanned.run, run.matches.preset, SIZE_MAX, hints);
+  if (matches && matches->corrections.size() <=
+                     run.matches.corrections.size() + kMaximumHintCostFraction * scanned.bytes.size())
+    segment = HintedRunSegment{{std::move(run.layout), *std::move(matches)}};
 }
 
 Bytes decompress_text(CodedText coded) {
@@ -150,6 +170,8 @@ void check_item_count(std::span<const BodySegment> segments) {
   std::size_t count = segments.size();
   for (const BodySegment& segment : segments) {
     if (const auto* run = std::get_if<RunSegment>(&segment)) count += run->layout.blocks.size();
+    if (const auto* hinted = std::get_if<HintedRunSegment>(&segment))
+      count += hinted->run.layout.blocks.size();
   }
   if (count > kMaximumUnwrappedItemCount)
     throw Error(ErrorCode::kMalformedData, "a block has {} segments and inner blocks; maximum={}", count,
@@ -159,22 +181,31 @@ void check_item_count(std::span<const BodySegment> segments) {
 // Takes the text of each segment from `text`, and its position from `output`.
 class SegmentDecoder {
  public:
-  SegmentDecoder(ByteView text, MutableByteView output) : text_(text), output_(output) {}
+  SegmentDecoder(const DecodedText& decoded, MutableByteView output)
+      : decoded_(decoded), text_(decoded.text), output_(output) {}
 
   void operator()(const TextSegment& segment) { append_output(text_.read_raw(segment.size_bytes)); }
   void operator()(const StoredSegment& segment) { append_output(segment.bytes); }
   void operator()(const JpegSegment& segment) { decode_jpeg(segment.body, take_output(segment.size_bytes)); }
-  void operator()(RunSegment& segment) {
-    std::uint64_t text_bytes = 0;
-    for (const LzBlock& block : segment.layout.blocks) text_bytes += block.text_bytes;
-    const ByteView text = text_.read_raw(text_bytes);
-    std::vector<LzMatch> matches = decode_matches(segment.layout, text, segment.matches);
-    append_output(write_run({std::move(segment.layout), {text.begin(), text.end()}, std::move(matches)}));
+  void operator()(RunSegment& segment) { decode_run(segment, {}); }
+  void operator()(HintedRunSegment& segment) {
+    if (segment.run.layout.format != LzFormat::kDeflate)
+      throw Error(ErrorCode::kMalformedData, "only a deflate run can have hints");
+    const auto text_offset = static_cast<std::uint32_t>(decoded_.text.size() - text_.get_remaining().size());
+    decode_run(segment.run, {decoded_.copied_matches, text_offset});
   }
 
   std::size_t count_missing_bytes() const { return output_.size(); }
 
  private:
+  void decode_run(RunSegment& segment, const MatchHints& hints) {
+    std::uint64_t text_bytes = 0;
+    for (const LzBlock& block : segment.layout.blocks) text_bytes += block.text_bytes;
+    const ByteView text = text_.read_raw(text_bytes);
+    std::vector<LzMatch> matches = decode_matches(segment.layout, text, segment.matches, hints);
+    append_output(write_run({std::move(segment.layout), {text.begin(), text.end()}, std::move(matches)}));
+  }
+
   MutableByteView take_output(std::size_t size) {
     if (size > output_.size())
       throw Error(ErrorCode::kMalformedData, "a segment of {} bytes exceeds the last {} of its block", size,
@@ -183,6 +214,7 @@ class SegmentDecoder {
   }
   void append_output(ByteView bytes) { std::ranges::copy(bytes, take_output(bytes.size()).begin()); }
 
+  const DecodedText& decoded_;
   Decoder text_;
   MutableByteView output_;
 };
@@ -193,6 +225,8 @@ Bytes encode_unwrapped_body(std::vector<ScannedSegment> segments, const BaseBloc
   UnwrappedBody body;
   Bytes text;
   PresetSelector presets;
+  std::map<std::size_t, std::uint32_t>
+      hintable_runs;  // Their offsets in `text`, by the index of the segment.
   for (ScannedSegment& segment : segments) {
     std::optional<BodySegment> coded;
     if (segment.run) {
@@ -203,12 +237,20 @@ Bytes encode_unwrapped_body(std::vector<ScannedSegment> segments, const BaseBloc
       coded = encode_jpeg_segment(segment.bytes);
     }
     if (!coded) segment.run.reset();
+    const bool is_hintable =
+        !bases.empty() && segment.run && segment.run->layout.format == LzFormat::kDeflate;
+    if (is_hintable) hintable_runs[body.segments.size()] = text.size();
     body.segments.push_back(coded ? *std::move(coded) : encode_other_segment(segment.bytes));
     if (segment.run || std::holds_alternative<TextSegment>(body.segments.back()))
       text.insert(text.end(), segment.get_text().begin(), segment.get_text().end());
-    segment.run.reset();
+    if (!is_hintable) segment.run.reset();
   }
-  body.text = encode_text(std::move(text), bases);
+  std::vector<LzMatch> copied_matches;
+  body.text = encode_text(std::move(text), bases, hintable_runs.empty() ? nullptr : &copied_matches);
+  for (const auto& [index, text_offset] : hintable_runs) {
+    if (!copied_matches.empty())
+      apply_hints(body.segments[index], segments[index], {copied_matches, text_offset});
+  }
   return encode_value(body);
 }
 
@@ -219,9 +261,9 @@ void decode_unwrapped_body(ByteView bytes, const RangeReader& read_base, Mutable
   auto body = decode_value<UnwrappedBody>(bytes);
   check_item_count(body.segments);
   const bool is_delta = body.text.is_delta;
-  Bytes text = decompress_text(std::move(body.text));
-  if (is_delta) text = decode_text_delta(text, read_base);
-  SegmentDecoder decoder(text, output);
+  DecodedText decoded{decompress_text(std::move(body.text))};
+  if (is_delta) decoded = decode_text_delta(decoded.text, read_base);
+  SegmentDecoder decoder(decoded, output);
   for (BodySegment& segment : body.segments) std::visit(decoder, segment);
   if (decoder.count_missing_bytes() > 0)
     throw Error(ErrorCode::kMalformedData, "the segments of a block lack {} bytes",
