@@ -3,6 +3,11 @@
 #include <ranges>
 
 namespace obt {
+namespace {
+
+constexpr std::uint64_t kFirstTicketRank = std::uint64_t{1} << 62;
+
+}  // namespace
 
 void StreamOrder::add_transfer(const Manifest& manifest) {
   const TransferId& id = manifest.id;
@@ -15,6 +20,7 @@ void StreamOrder::add_transfer(const Manifest& manifest) {
   }
   ++unchained_count_;
   entry.rank = manifest.direction == Direction::kPull ? ++added_pull_count_ : id.creation_ms;
+  if (manifest.ticket && manifest.ticket->number > 0) entry.rank = kFirstTicketRank + manifest.ticket->number;
   if (entry.predecessor_id) edges_.emplace(*entry.predecessor_id, id);
   if (!entry.predecessor_id || !entries_.contains(*entry.predecessor_id)) roots_.emplace(entry.rank, id);
   for (const TransferId& successor : list_successors(id))

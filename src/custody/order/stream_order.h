@@ -1,7 +1,8 @@
 // The order in which one stream's pending transfers receive their sequence numbers. No I/O.
 //
 // Pushes go by ordinal and index. Transfers without a position precede them: pushes of format version 1, each
-// after its predecessor, and an inbox's pulls, in the order in which they were added.
+// after its predecessor, and an inbox's pulls, by ticket number. Pulls of release 0.2.0 have none, and go
+// first, in the order in which they were added.
 #pragma once
 
 #include <functional>

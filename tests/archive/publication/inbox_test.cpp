@@ -89,6 +89,25 @@ TEST_F(InboxTest, RemovingARequestUnblocksItsAbandonedSuccessor) {
   EXPECT_THAT(node->list_visible_numbers(), ElementsAre(3));
 }
 
+// The client has closed the second pull, so after the restart only the log has it.
+TEST_F(InboxTest, AbandonedPullKeepsItsPositionAcrossARestart) {
+  std::vector<TestTransfer> transfers;
+  for (const std::uint64_t number : {1, 2, 3}) {
+    Manifest& request = transfers.emplace_back(make_pull(number, number - 1)).manifest;
+    request.ticket = {.number = 10 * number};
+    node->publisher->add_manifest(request);
+  }
+  node->publisher->request_abandonment(transfers[1].get_id());
+  node->wait_for_outcome(transfers[1]);
+  scheduler.run_for(1s);
+  node.reset();
+  node = start_process(kOrbitalNode);
+  for (const std::size_t index : {0, 2}) node->publisher->add_manifest(transfers[index].manifest);
+  for (const std::size_t index : {0, 2}) node->write_payload(transfers[index]);
+  node->wait_for_outcome(transfers[2]);
+  EXPECT_THAT(list_names("/sat/inbox/s"), ElementsAre("00000001", "00000003"));
+}
+
 TEST_F(InboxTest, PublishesIndependentCopiesOfLocalContent) {
   const TestTransfer first = make_pull(1, 0, kLinkedPayloadBytes);
   const TestTransfer blocker = make_pull(2, 1);
