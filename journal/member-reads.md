@@ -41,6 +41,19 @@ members of 100 kB among 46 entries from MinIO within 1.1 times their size. Check
 `latest` is resolved once for each file system object, and those are not cached. The ranks of `dcp.load` each have their own, so its plan exchange compares them. Agreeing through the
 process group's store was rejected: a rank that has also read alone would shift the count of lookups, and then mix checkpoints every time.
 
+## Verifying what `obt://` reads
+
+| Option | Verdict |
+|---|---|
+| The node verifies a file when it is opened | It doubles the store's reads, and a read of one header costs the whole file. |
+| Checksums of blocks | They do not fit the manifest, for the same reason as the 321st span. |
+| The reader combines the CRC-64 of the ranges that it has fetched | Chosen. At nine tenths it fetches the rest, so a verified member costs at most about a tenth more. |
+
+The first two were rejected by reading. liblzma's CRC runs at 5 to 13 GB/s without the GIL. A file that is no member has only a SHA-256, so it is hashed in the order of the reads, and fetched again from the first gap.
+In one run of the benchmark each, without and with verification, `torch.load` of 8 tensors took 0.21 and 0.23 s, and `dcp.load` of 2,000 took 1.09 and 1.28 s, while its local baseline moved from 0.66 to 0.76 s.
+
+A directory of release 0.4.0 has one SHA-256, so no reader can both verify a member and read only that member. Above 320 entries that needs an index outside the manifest, with the costs in the first table. Neither is fixed.
+
 ## The program's start
 
 `get --member` of a small file takes 30 ms against 3 ms for `cp`, of which `obt --version` takes 22. `perf` shows 36% in the dynamic loader, 39% in the kernel, 15% in a static

@@ -137,7 +137,18 @@ Now the drainer makes that copy between the saves, and only while the node is do
 | Reused name, node down | 0.014, 0.014, 0.016 | 6.67, 7.47, 4.85 | 0.2%, 0.2%, 0.3% | 7.7, 5.8, 5.1 |
 | The same, without an interval | 2.63, 2.92, 2.26 | 7.42, 5.15, 4.50 | 35%, 57%, 50% | |
 
-A job that saves again before the copy ends still copies. Unlinking each file just before DCP opens it would remove that, but only for DCP's own writer. It was not built.
+A job that saved again before that copy ended still copied. Now DCP's own writer unlinks each file just before it opens it, which loses nothing that its truncation would keep.
+Lightning's writes a sibling and renames it. The wait for the previous commit's checksum, which the earlier benchmark left out, has moved behind the write. Two saves without an interval, node down, at a load average of 55 to 85:
+
+| Writer | Hook, s | `obt push`, s | Ratio |
+|---|---|---|---|
+| DCP | 0.051, 0.067, 0.066 | 8.09, 5.21, 5.40 | 0.6%, 1.3%, 1.2% |
+| Lightning | 0.047, 0.075, 0.047 | 3.52, 5.60, 3.80 | 1.3%, 1.3%, 1.2% |
+| `torch.save()` in `obt.checkpoint()` | 3.87, 3.01, 2.93 | 5.71, 5.38, 6.11 | 68%, 56%, 48% |
+
+The last still copies. An unknown writer may open a file from C++, which no Python hook sees, and may append to it or read it first.
+
+One small file of the job's own in a reused directory used to make `obt commit` copy all of it. The hook now holds such files open for writing during the capture, so only they are copied.
 
 ## Restore
 
