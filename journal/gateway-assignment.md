@@ -66,3 +66,27 @@ Measured loads would need a record in the store that stations cannot read, and w
 An operator knows each node's checkpoint size and interval, so `traffic_weight` in `cluster.toml` states it. Nodes are assigned heaviest first,
 and the bound applies to weights. With every eighth node at 4, the bound is 9 against a mean of 8.25, or 1.09. Without weights the ranking
 is the earlier one, so mixed versions agree, and skew that nobody configures stays at 1.43.
+
+## Fourth decision: measured weights in the fleet document
+
+Nobody configures thousands of weights, and the busiest gateway caps the archive's rate. The signed fleet document already carries `traffic_weight` to every ground node, so only the measurement was missing.
+
+| Option | Verdict |
+|---|---|
+| Gateways log measured weights, and pass them to the stations | Not built. It is automatic, but a second versioned document beside the fleet's, and a feedback loop that moves data without an operator. |
+| A few overrides of the owner in the fleet document | Not built. It moves fewer nodes, but needs a new field, and a second rule in every ranking. |
+| An overloaded gateway declares that it cannot publish for some nodes | Not built. Gateways with different views can then forward in a cycle. |
+| Weights from each node's `push_totals` | They count a disk's whole life, so they miss a shift, and understate new nodes. |
+| **`obt fleet apply --balance`** | Chosen: no new message, field or rule. It sums the last day's pushes, including pending ones, and scales the weights to a mean of 32. |
+
+These are computed from the ranking for random loads, not measured in a fleet: means of 30 draws, or 5 at 4,096, with the worst in parentheses.
+
+| Nodes x gateways | Load | Busiest over mean, before | After | Nodes that move |
+|---|---|---|---|---|
+| 128 x 8 | One in eight is 8 times as busy | 1.45 (1.88) | 1.01 (1.03) | 30% |
+| 128 x 8 | Log-normal, sigma 1 | 1.49 (2.03) | 1.01 (1.11) | 43% |
+| 4,096 x 32 | One in a hundred is 50 times as busy | 1.73 (2.04) | 1.00 (1.01) | 24% |
+
+So many nodes move that the command keeps the weights unless the gain is 5%. A mean weight of 1 would not do: an idle node has the weight 1 too, and idle nodes would fill some gateways' shares.
+A failure still moves only the failed gateway's nodes. A station of 0.4.0 gets no document, so the command refuses while one has reported; such a fleet sets `traffic_weight` in every `cluster.toml`.
+It needs the fleet key, so it follows traffic only as often as it is run.

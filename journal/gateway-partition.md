@@ -90,9 +90,7 @@ With both corrected, these reads fell from 18,700 to 5,000 at 1,024 x 64 x 8. Th
 
 ## Ownership by traffic
 
-Shares follow the static `traffic_weight`. If nobody sets it, the busiest of 32 gateways with 128 satellites each has 1.14 times the mean load when one satellite in eight is
-four times as busy, and 1.7 times when one in a hundred is 50 times as busy (means of 200 random assignments). Measured weights were not built: a station of 0.4.0 would
-keep relaying a moved satellite's reports to the former owner, which issues no tickets, so they must wait until every station has announced them.
+See [the fourth decision](gateway-assignment.md#fourth-decision-measured-weights-in-the-fleet-document).
 
 ## Remaining work
 
@@ -101,5 +99,4 @@ keep relaying a moved satellite's reports to the former owner, which issues no t
 | `roles/gateway/pull/pull_history_reader.*` | It starts at index 0 after each load and restart. Keys and outcomes in packs would bound that. |
 | `archive/files/restore_claims.*` | A gateway that does not follow a pull log lists it to collect a claim. |
 | `archive/files/file_deletion.cpp` | Packs for the log of deletions. |
-| `custody/messaging/gateway_assignment.*`, `roles/common/command_log.*` | Measured weights, as a logged command that gateways pass to stations. |
 | `format/plan/contact_plan.cpp` | A replacement holds two whole plans for some seconds. |

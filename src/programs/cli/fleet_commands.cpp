@@ -4,6 +4,7 @@
 #include "programs/cli/client_session.h"
 #include "programs/cli/commands.h"
 #include "programs/cli/node_text.h"
+#include "programs/cli/traffic_weights.h"
 
 namespace obt {
 namespace {
@@ -12,6 +13,7 @@ constexpr std::size_t kMaximumPrintedNameCount = 10;
 
 struct FleetApplyOptions {
   bool should_rotate = false;
+  bool should_balance = false;
   bool is_forced = false;
   std::vector<std::string> restored_names;
   std::vector<std::string> removed_names;
@@ -95,7 +97,8 @@ std::optional<PublicKey> select_payload_key(const ClusterConfig& cluster, const 
   return key;
 }
 
-void print_revision(const ClientSession& session, const FleetRevision& revision, bool is_new) {
+void print_revision(const ClientSession& session, const FleetRevision& revision, bool is_new,
+                    const std::optional<GatewayImbalance>& imbalance) {
   const std::uint64_t version = get_fleet_version_number(revision.document.header.version);
   const std::vector<std::string> lagging_names(revision.lagging_names.begin(), revision.lagging_names.end());
   std::string text = fmt::format("{} fleet version {}.\n", is_new ? "Loaded" : "No change to", version);
@@ -108,13 +111,18 @@ void print_revision(const ClientSession& session, const FleetRevision& revision,
   append_names("Changed", revision.changed_names);
   append_names("Still rotating, so apply again once they have this version", revision.rotating_names);
   append_names("The rotation waits for these, unless you add --force", lagging_names);
-  session.print_result({{"version", version},
-                        {"added", revision.added_names},
-                        {"removed", revision.removed_names},
-                        {"changed", revision.changed_names},
-                        {"rotating", revision.rotating_names},
-                        {"lagging", lagging_names}},
-                       text);
+  Json result{{"version", version},
+              {"added", revision.added_names},
+              {"removed", revision.removed_names},
+              {"changed", revision.changed_names},
+              {"rotating", revision.rotating_names},
+              {"lagging", lagging_names}};
+  if (imbalance) {
+    result["imbalance"] = {{"previous", imbalance->previous_ratio}, {"current", imbalance->ratio}};
+    text += fmt::format("The busiest archive node has {:.2f} times the mean traffic; it had {:.2f}.\n",
+                        imbalance->ratio, imbalance->previous_ratio);
+  }
+  session.print_result(result, text);
 }
 
 // An outdated cluster file or a mistyped id also lacks a member, so the operator names each removal. The name
@@ -156,8 +164,27 @@ void check_removed_nodes_are_idle(ClientSession& session, const FleetRevision& r
   }
 }
 
+// A station of release 0.4.0 gets no document, and would send a moved node's reports to its former owner.
+void check_balancing_is_possible(const ClientSession& session, const Json& nodes) {
+  if (session.node.role != Role::kArchive) throw UsageError("--balance needs --node to name an archive node");
+  for (const NodeConfig& node : session.cluster.nodes) {
+    if (node.traffic_weight == 1) continue;
+    throw Error(ErrorCode::kInvalidArgument,
+                "--balance sets all weights, so remove traffic_weight={} of {} from the cluster file",
+                node.traffic_weight, node.name);
+  }
+  for (const Json& node : nodes) {
+    if (node["role"] != "station" || node["state"] == "out_of_service" || !node.contains("report_time") ||
+        node.contains("fleet_version"))
+      continue;
+    throw Error(ErrorCode::kInvalidArgument,
+                "--balance needs the fleet document on every station: upgrade {} first",
+                node["name"].get<std::string>());
+  }
+}
+
 ExitStatus run_fleet_apply(ClientSession& session, const FleetApplyOptions& options) {
-  const ClusterConfig& cluster = session.cluster;
+  ClusterConfig cluster = session.cluster;
   if (session.node.role == Role::kOrbital) throw UsageError("--node must name an archive node or a station");
   for (const NodeConfig& node : cluster.nodes) check_private_file(get_key_paths(cluster, node).secret_keys);
   const Json fleet = session.client.get_json("/v1/fleet");
@@ -165,6 +192,12 @@ ExitStatus run_fleet_apply(ClientSession& session, const FleetApplyOptions& opti
   const KeyPair fleet_key = ensure_fleet_key(cluster);
   const FleetDocument previous = read_previous_document(session, fleet, fleet_key);
   const Json nodes = session.client.get_json("/v1/overview")["nodes"];
+  inherit_traffic_weights(cluster, previous);
+  std::optional<GatewayImbalance> imbalance;
+  if (options.should_balance) {
+    check_balancing_is_possible(session, nodes);
+    imbalance = balance_traffic_weights(cluster, fetch_recent_traffic(session.client, cluster));
+  }
   FleetEdit edit{.cluster = cluster,
                  .read_issued_keys = std::bind_front(read_issued_keys, std::cref(cluster)),
                  .reports = parse_key_reports(cluster, nodes),
@@ -181,7 +214,7 @@ ExitStatus run_fleet_apply(ClientSession& session, const FleetApplyOptions& opti
   // After a failed load, the next run sends this version again instead of signing another with its number.
   write_fleet_document(cluster, revision.document);
   session.client.load_fleet_document(encode_fleet_document(revision.document));
-  print_revision(session, revision, revision.document.header.version != previous.header.version);
+  print_revision(session, revision, revision.document.header.version != previous.header.version, imbalance);
   return ExitStatus::kSuccess;
 }
 
@@ -194,6 +227,8 @@ void register_fleet_commands(Command root) {
   FleetApplyOptions& options = set_client_action(apply, run_fleet_apply);
   apply.add_flag("--rotate", &options.should_rotate,
                  "Have every node generate a new key; each later apply takes the next step");
+  apply.add_flag("--balance", &options.should_balance,
+                 "Share the satellites among the archive nodes by their pushes of the last day");
   apply.add_flag(
       "--force", &options.is_forced,
       "Remove a node with pending transfers, or take a step of a rotation that may lock some nodes out");
