@@ -53,6 +53,8 @@ struct ScenarioCrosslink {
 
 enum class ContentKind { kRandom, kText, kCheckpoint };
 
+inline constexpr const char* kScenarioGroup = "job";
+
 struct ScenarioTransfer {
   Duration time{};
   NodeId node = kNoNode;  // The orbital node.
@@ -66,6 +68,11 @@ struct ScenarioTransfer {
   NodeId ordered_by = kNoNode;  // Pulls only: the archive node that orders it. kNoNode: `node` requests it.
   Path file;                    // If not empty: the absolute path of the content.
   std::string object;           // Pulls only. If not empty: the rows with this value have the same content.
+  // Only a history can set the remaining fields.
+  std::uint64_t prefetch_bytes = 0;  // Pulls only. As in Manifest.
+  std::uint32_t rank_count = 0;      // Pushes only. If not 0, the push is `rank` of `step` of kScenarioGroup.
+  std::uint64_t step = 0;
+  std::uint32_t rank = 0;
 
   bool operator==(const ScenarioTransfer&) const = default;
 };

@@ -78,10 +78,18 @@ Submission create_submission(const Scenario& scenario, std::size_t transfer_inde
   const ScenarioTransfer& transfer = scenario.transfers.at(transfer_index);
   Submission submission{.stream = transfer.stream,
                         .name = format_transfer_name(transfer_index),
+                        .prefetch_bytes = transfer.prefetch_bytes,
                         .if_infeasible = transfer.if_infeasible,
                         .priority = transfer.priority,
                         .idempotency_key = format_transfer_name(transfer_index)};
   if (transfer.direction == Direction::kPush) submission.size_bytes = transfer.size_bytes;
+  if (transfer.rank_count > 0) {
+    submission.group_member = {.group = kScenarioGroup,
+                               .step = transfer.step,
+                               .run_id = "1",
+                               .rank = transfer.rank,
+                               .rank_count = transfer.rank_count};
+  }
   if (transfer.deadline) submission.deadline = origin + *transfer.deadline;
   return submission;
 }

@@ -71,6 +71,7 @@ class ReasonChecker {
         return run_.observation.transfers[row_index].abandon_request_time.value_or(kUnlimitedDuration) <=
                period.start;
       case kWaitingForNodeStorage:
+        return transfer.prefetch_bytes > 0 || may_lack_storage(transfer.node, period.start);
       case kStorageExhausted:
         return may_lack_storage(transfer.node, period.start);
       case kWaitingForStationStorage:

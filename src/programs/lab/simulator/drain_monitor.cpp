@@ -47,12 +47,16 @@ void DrainMonitor::free_full_inboxes() {
   for (const NodeId id : context_.cluster.list_nodes(Role::kOrbital)) {
     const SimulatedNode& node = nodes_.at(id);
     const std::optional<std::uint64_t>& storage_bytes = node.get_config().storage_bytes;
-    if (!storage_bytes || !node.is_running()) continue;
+    if (!node.is_running()) continue;
     std::uint64_t pull_bytes = 0;
+    bool is_prefetch_full = false;
     node.get_engine().get_catalog().visit_pending_statuses([&](const TransferStatus& status) {
       if (status.direction == Direction::kPull && status.content)
         pull_bytes = std::max(pull_bytes, status.content->size_bytes);
+      is_prefetch_full |=
+          status.prefetch_bytes > 0 && status.reason.code == ReasonCode::kWaitingForNodeStorage;
     });
+    if (!storage_bytes && !is_prefetch_full) continue;
     // The base of a pending delta takes space of its own, unless it is a link to a file in the inbox.
     std::set<const SparseBytes*> inbox_files;
     node.get_disk().visit_files(node.get_config().data_directory / "inbox",
@@ -61,7 +65,7 @@ void DrainMonitor::free_full_inboxes() {
                                 [&](const Path&, const SparseBytes& bytes) {
                                   if (!inbox_files.contains(&bytes)) pull_bytes += bytes.get_size();
                                 });
-    if (node.count_inbox_bytes() + pull_bytes <= *storage_bytes / 2) continue;
+    if (!is_prefetch_full && node.count_inbox_bytes() + pull_bytes <= *storage_bytes / 2) continue;
     publications_.delete_files(id, Direction::kPull);
     if (const Path directory = node.get_config().data_directory / "inbox" / kRestoreStream;
         !context_.settings.restores.empty() && node.get_disk().get_status(directory)) {

@@ -6,6 +6,7 @@
 #include "archive/object_store/directory/directory_store.h"
 #include "archive/object_store/record_log.h"
 #include "programs/lab/scenario_cluster.h"
+#include "programs/lab/simulator/group_audit.h"
 #include "roles/gateway/mirror/mirror_driver.h"
 
 namespace obt {
@@ -50,6 +51,7 @@ void FileDeleter::delete_files(SimulatedNode& node, const FileDeletion& deletion
                                 const std::vector<TransferStatus>& statuses,
                                 const BlockingJob& confirm_kept_files = [] {}) {
     const Duration start = context_.get_time();
+    const std::optional<std::uint64_t> newest_step = find_newest_stored_step(context_, node.get_store_disk());
     for (const TransferStatus& status : statuses) {
       spdlog::info("client deletes {}", status.path);
       publications_.expect_deletion(status.path);
@@ -57,8 +59,14 @@ void FileDeleter::delete_files(SimulatedNode& node, const FileDeletion& deletion
           .row_index = parse_transfer_name(status.name).value();
     }
     if (!statuses.empty()) files.delete_files(statuses, DeletionKind::kRemoval, confirm_kept_files);
-    for (const TransferStatus& status : statuses)
+    for (const TransferStatus& status : statuses) {
       deleted_files.push_back({{start, context_.get_time()}, config.id, status});
+      if (const GroupMember* member = find_group_member(status);
+          deletion.kept_count && member && newest_step <= member->step) {
+        context_.add_violation(Promise::kCustody, parse_transfer_name(status.name),
+                               "prune has deleted it although the store has no newer complete step");
+      }
+    }
   };
   const ScenarioTransfer& row = context_.scenario.transfers[deletion.row_index];
   CatalogQuery query{.node_name = context_.scenario.get_node(row.node).name,

@@ -146,6 +146,10 @@ void visit_fields(ScenarioTransfer& value, auto&& visit) {
   visit("content", value.content);
   visit("ordered_by", NodeField{value.ordered_by, true});
   visit("object", value.object);
+  visit("prefetch_bytes", value.prefetch_bytes);
+  visit("rank_count", value.rank_count);
+  visit("step", value.step);
+  visit("rank", value.rank);
 }
 
 void visit_fields(ScenarioEvent& value, auto&& visit) {

@@ -152,6 +152,7 @@ void PublicationMonitor::record_file(const SimulatedNode& node, const Path& root
   spdlog::info("visible {}", file->path);
   if (!is_push && file->stream == kRestoreStream && !context_.settings.restores.empty())
     return record_restored_file(*file);
+  if (!is_push) audit_prefetch_limit(*present.disk, root, *file);
   // After a disk loss, another version of a shard can get this path. Only that one may then be deleted.
   std::erase_if(present_files_, [&](const PresentFile& other) {
     const ObservedFile& former_file = context_.observation.files[other.file_index];
@@ -166,6 +167,21 @@ void PublicationMonitor::record_file(const SimulatedNode& node, const Path& root
   if (const auto row_index = parse_transfer_name(file->name); row_index && is_push)
     unaudited_pushes_[*row_index] = {path, file->sha256};
   context_.observation.files.push_back(std::move(*file));
+}
+
+void PublicationMonitor::audit_prefetch_limit(const SimulatedFileSystem& disk, const Path& inbox,
+                                              const ObservedFile& file) {
+  const std::optional<std::size_t> row_index = parse_transfer_name(file.name);
+  const std::uint64_t prefetch_bytes =
+      row_index ? context_.scenario.transfers.at(*row_index).prefetch_bytes : 0;
+  if (prefetch_bytes == 0) return;
+  std::uint64_t stream_bytes = 0;
+  disk.visit_files(inbox / file.stream,
+                   [&](const Path&, const SparseBytes& bytes) { stream_bytes += bytes.get_size(); });
+  if (stream_bytes <= prefetch_bytes) return;
+  context_.add_violation(Promise::kCustody, row_index,
+                         fmt::format("its stream has {} bytes in the inbox, which exceeds prefetch_bytes={}",
+                                     stream_bytes, prefetch_bytes));
 }
 
 // After a disk loss, a pull that the user has deleted can arrive again. It is verified and deleted again.

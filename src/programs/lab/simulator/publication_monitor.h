@@ -40,6 +40,7 @@ class PublicationMonitor {
     Sha256Digest sha256{};
   };
 
+  void audit_prefetch_limit(const SimulatedFileSystem& disk, const Path& inbox, const ObservedFile& file);
   void track_repeated_pull(const ObservedFile& file, SimulatedFileSystem& disk);
   void record_restored_file(const ObservedFile& file);
   void record_recovered_file(const SimulatedNode& node, const Path& path);

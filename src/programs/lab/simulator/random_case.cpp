@@ -20,6 +20,8 @@ constexpr double kCheckpointProbability = 0.1;
 constexpr double kOverlapProbability = 0.15;
 constexpr double kShardPutProbability = 0.3;
 constexpr double kRestoreProbability = 0.25;
+constexpr double kGroupProbability = 0.25;
+constexpr double kPrefetchProbability = 0.25;
 constexpr Duration kDrainTimeout = 1800s;
 
 class CaseGenerator {
@@ -77,6 +79,8 @@ class CaseGenerator {
     if (fault_kinds.empty() && scenario_.seed % kMirrorSeedPeriod == kMirrorSeedPeriod - 1)
       add_random_mirror_faults(result_, random_);
     if (!result_.mirror_faults.empty()) remove_primary_damage();
+    if (random_.draw_bool(kGroupProbability)) assign_group_ranks();
+    if (random_.draw_bool(kPrefetchProbability)) add_prefetch_limits();
     return std::move(result_);
   }
 
@@ -291,6 +295,48 @@ class CaseGenerator {
       result_.restores.push_back({draw_choice(orbital_nodes_), draw_time(), index,
                                   !is_destroyed && random_.draw_bool(0.5) ? gateway : kNoNode});
     }
+  }
+
+  // Most pushes become the ranks of consecutive steps, and the operator prunes their streams.
+  void assign_group_ranks() {
+    const auto rank_count = draw_choice<std::uint32_t>({1, 2, 2, 3});
+    std::vector<std::size_t> member_indexes;
+    for (std::size_t index = 0; index < scenario_.transfers.size(); ++index) {
+      ScenarioTransfer& transfer = scenario_.transfers[index];
+      if (transfer.direction != Direction::kPush || random_.draw_bool(0.2)) continue;
+      transfer.rank_count = rank_count;
+      transfer.step = member_indexes.size() / rank_count;
+      transfer.rank = member_indexes.size() % rank_count;
+      member_indexes.push_back(index);
+    }
+    for (auto count = member_indexes.empty() ? 0 : random_.draw_integer(0, 3); count > 0; --count) {
+      result_.file_deletions.push_back({draw_choice(gateways_),
+                                        random_.draw_duration(0s, scenario_.duration + 10s),
+                                        draw_choice(member_indexes), random_.draw_integer(0, 2)});
+    }
+  }
+
+  // The pulls of a stream get one limit, which holds one to three of its largest file, and lose their
+  // deadlines.
+  void add_prefetch_limits() {
+    constexpr std::uint64_t kMaximumTarOverheadBytes = 8 * kKibibyte;
+    std::map<std::pair<NodeId, std::string>, std::vector<ScenarioTransfer*>> streams;
+    for (ScenarioTransfer& transfer : scenario_.transfers) {
+      if (transfer.direction == Direction::kPull)
+        streams[{transfer.node, transfer.stream}].push_back(&transfer);
+    }
+    for (const auto& [stream, pulls] : streams) {
+      const std::uint64_t prefetch_bytes =
+          std::ranges::max(pulls, {}, &ScenarioTransfer::size_bytes)->size_bytes *
+              draw_choice<std::uint64_t>({1, 1, 2, 3}) +
+          kMaximumTarOverheadBytes;
+      for (ScenarioTransfer* pull : pulls) {
+        pull->prefetch_bytes = prefetch_bytes;
+        pull->deadline.reset();
+        pull->if_infeasible = InfeasiblePolicy::kQueue;
+      }
+    }
+    result_.deletes_pulled_files = random_.draw_bool(0.5);
   }
 
   void add_long_queue() {

@@ -12,6 +12,7 @@
 #include "programs/lab/simulator/file_deleter.h"
 #include "programs/lab/simulator/file_losses.h"
 #include "programs/lab/simulator/fleet_operator.h"
+#include "programs/lab/simulator/group_audit.h"
 #include "programs/lab/simulator/leak_audit.h"
 #include "programs/lab/simulator/mirror_faults.h"
 #include "programs/lab/simulator/publication_monitor.h"
@@ -95,7 +96,10 @@ class Simulation final : private NodeObserver {
       const bool needs_work =
           !has_unsettled_problem || context_.get_time() >= end_time || get_stall_time() > kCleanupDelay;
       const std::optional<std::string> work = needs_work ? find_remaining_work() : std::nullopt;
-      if (!work && !has_unsettled_problem) return restores_.check_outcomes();
+      if (!work && !has_unsettled_problem) {
+        restores_.check_outcomes();
+        return audit_latest_step(context_, nodes_);
+      }
       if (context_.get_time() >= end_time || get_stall_time() > kMaximumStallTime) {
         if (work && settings.must_drain) context_.add_violation(Promise::kLiveness, std::nullopt, *work);
         return;
