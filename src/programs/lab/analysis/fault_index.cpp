@@ -1,5 +1,7 @@
 #include "programs/lab/analysis/fault_index.h"
 
+#include "programs/lab/scenario_cluster.h"
+
 namespace obt {
 namespace {
 
@@ -9,16 +11,29 @@ constexpr int kConvergencePassCount = 3;
 
 }  // namespace
 
+bool may_precede_first_contact(const Scenario& scenario, const Observation& observation, NodeId node,
+                               Duration time) {
+  return std::ranges::any_of(observation.faults, [&](const ObservedFault& loss) {
+    const auto proves_contact = [&](const ObservedFile& file) {
+      const std::optional<std::size_t> row_index = parse_transfer_name(file.name);
+      return row_index && file.node == node && file.direction == Direction::kPull && file.time < time &&
+             scenario.transfers.at(*row_index).time > loss.end;
+    };
+    return loss.type == FaultType::kDiskLoss && loss.node == node &&
+           std::ranges::none_of(observation.files, proves_contact);
+  });
+}
+
 bool covers_record(const ObservedFault& fault, Period write_period) {
   if (fault.type == FaultType::kRecordLoss) return fault.snapshot_time >= write_period.start;
   return fault.snapshot_time <= write_period.end && fault.end >= write_period.start;
 }
 
 std::string format_fault(const Scenario& scenario, const ObservedFault& fault) {
-  constexpr std::array kNames{"crash",      "disk_loss",    "pause",       "partition",
-                              "corruption", "disk_error",   "store_error", "record_loss",
-                              "file_loss",  "decommission", "clock_error", "drain",
-                              "key_change", "packet_loss",  "wrong_data",  "promotion"};
+  constexpr std::array kNames{"crash",       "disk_loss",   "pause",       "partition",   "corruption",
+                              "disk_error",  "store_error", "record_loss", "file_loss",   "decommission",
+                              "clock_error", "drain",       "key_change",  "packet_loss", "wrong_data",
+                              "promotion",   "mirror_error"};
   return fmt::format("{} of {} at {:.3f} s", kNames.at(static_cast<std::size_t>(fault.type)),
                      fault.node == kObjectStore ? "the store" : scenario.get_node(fault.node).name,
                      to_seconds(fault.start));

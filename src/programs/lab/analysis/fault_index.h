@@ -13,6 +13,9 @@ struct Period {  // Both ends are included.
 
 inline constexpr NodeId kAnyNode = std::numeric_limits<NodeId>::max();  // Also matches kObjectStore.
 
+// Whether orbital node `node` has a replaced disk that had completed no new pull by `time`.
+bool may_precede_first_contact(const Scenario& scenario, const Observation& observation, NodeId node,
+                               Duration time);
 // Whether `fault` of the store can have removed a record that was written during write_period.
 bool covers_record(const ObservedFault& fault, Period write_period);
 std::string format_fault(const Scenario& scenario, const ObservedFault& fault);

@@ -60,9 +60,10 @@ enum class FaultType {
   kClockError,
   kDrain,  // The station takes no custody.
   kKeyChange,
-  kPacketLoss,  // On the node's ground links.
-  kWrongData,   // The node serves wrong data to its neighbors.
-  kPromotion,   // Of the mirror. It excuses the loss of no acknowledged record.
+  kPacketLoss,   // On the node's ground links.
+  kWrongData,    // The node serves wrong data to its neighbors.
+  kPromotion,    // Of the mirror. It excuses the loss of no acknowledged record.
+  kMirrorError,  // The mirror is unreachable or lost, or has just been attached. The primary works.
 };
 
 struct ObservedFault {

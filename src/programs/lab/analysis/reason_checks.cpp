@@ -31,6 +31,7 @@ const std::map<std::string_view, ProblemRule> kProblemRules{
     {"gateway_slow",
      {.causes = {kDiskError, kStoreError, kPause, kPartition, kPacketLoss}, .is_persistent = true}},
     {"message_rejected", {.causes = {kKeyChange}, .is_persistent = true}},
+    {"mirror_unavailable", {.causes = {kMirrorError, kStoreError, kDiskError, kPause}}},
     {"newest_file_vanished", {.causes = {kFileLoss}, .is_persistent = true}},
     {"orphaned_spill", {.causes = {kDiskLoss}, .is_persistent = true}},
     {"peer_incompatible", {.causes = {kKeyChange}, .is_persistent = true}},
@@ -150,6 +151,7 @@ class ReasonChecker {
     const ScenarioTransfer& transfer = run_.scenario.transfers[row_index];
     return run_.faults.find_record_loss(run_.get_log_key(row_index), {transfer.time, time}, time) ||
            (run_.faults.find_fault(transfer.node, {kDiskLoss}, {{}, time}) &&
+            may_precede_first_contact(run_.scenario, run_.observation, transfer.node, transfer.time) &&
             run_.faults.find_fault(transfer.node, {kCrash}, {transfer.time, time}));
   }
 

@@ -32,6 +32,7 @@ void MirrorFaults::start_mirror() {
       if (fault.type == MirrorFaultType::kLostPrimary || fault.type == MirrorFaultType::kEarlyPromotion)
         return add_promotion_steps(fault);
       add_step([this, &fault] {
+        begin_outage(FaultType::kMirrorError);
         const bool is_lost = fault.type == MirrorFaultType::kLostMirror;
         disk_.restore_snapshot(is_lost ? nullptr : disk_.take_durable_snapshot(kSimulatedMirrorRoot),
                                kUnmountedMirrorRoot);
@@ -43,12 +44,14 @@ void MirrorFaults::start_mirror() {
         return add_step([this] {
           disk_.restore_snapshot(disk_.take_snapshot(kUnmountedMirrorRoot), kSimulatedMirrorRoot);
           disk_.restore_snapshot(nullptr, kUnmountedMirrorRoot);
+          outage_index_.reset();
           return true;
         });
       }
       add_step([this] {
         spdlog::info("OPERATOR detaches the mirror: {}",
                      detach_mirror(context_.cluster.archive, disk_, context_.random));
+        outage_index_.reset();
         return true;
       });
       add_delay(context_.random.draw_duration(0s, 2 * fault.duration));
@@ -69,25 +72,25 @@ void MirrorFaults::add_attachment_step() {
   add_step([this] {
     attach_mirror(context_.cluster.archive, /*is_new_archive=*/false, disk_, context_.random);
     spdlog::info("OPERATOR has attached an empty mirror");
+    context_.record_fault(FaultType::kMirrorError, kObjectStore, kMirrorPollDelay);
     return true;
   });
 }
 
+void MirrorFaults::begin_outage(FaultType type) {
+  if (outage_index_) return;
+  outage_index_ = context_.observation.faults.size();
+  context_.record_fault(type, kObjectStore, kMirrorPollDelay);
+}
+
 void MirrorFaults::run_steps() {
   context_.scheduler.schedule_after(kMirrorStepInterval, [this] { run_steps(); });
-  if (!steps_.empty()) {
-    if (!outage_index_) {
-      outage_index_ = context_.observation.faults.size();
-      context_.record_fault(FaultType::kStoreError, kObjectStore, 0s);
-    }
-    context_.observation.faults[*outage_index_].end = context_.get_time() + kMirrorPollDelay;
-  }
+  if (outage_index_) context_.observation.faults[*outage_index_].end = context_.get_time() + kMirrorPollDelay;
   try {
     for (; !steps_.empty() && steps_.front()(); steps_.pop_front()) context_.record_progress();
   } catch (const Error& error) {
     spdlog::info("OPERATOR will repeat a command: {}", error.what());
   }
-  if (steps_.empty()) outage_index_.reset();
   const bool is_unmounted = disk_.take_snapshot(Path(kUnmountedMirrorRoot) / "mirror") != nullptr;
   const Path root = is_unmounted ? kUnmountedMirrorRoot : kSimulatedMirrorRoot;
   const MirrorRole role = read_simulated_role(disk_, root);
@@ -103,6 +106,7 @@ void MirrorFaults::add_promotion_steps(const MirrorFault& fault) {
     *is_skipped =
         !is_mirror_complete() && read_simulated_role(disk_, kSimulatedMirrorRoot) < MirrorRole::kFenced;
     if (*is_skipped) return has_destroyed_gateway();
+    begin_outage(FaultType::kStoreError);
     if (fault.type == MirrorFaultType::kEarlyPromotion) {
       promote_store();
       return true;
@@ -142,7 +146,7 @@ bool MirrorFaults::replace_primary() {
   publications_.handle_promotion(disk_);
   // Only what nobody has confirmed may be lost. So this is no kDiskLoss, which would excuse lost pushes.
   std::erase_if(losses.damaged_logs, [](const std::string& key) { return !key.starts_with(kPullLogsKey); });
-  context_.record_fault(FaultType::kStoreError, kObjectStore, 0s);
+  outage_index_.reset();
   ObservedFault& fault = context_.record_fault(FaultType::kPromotion, kObjectStore, 0s);
   fault.damaged_logs = losses.damaged_logs;
   fault.lost_ticket_ids = losses.lost_ticket_ids;

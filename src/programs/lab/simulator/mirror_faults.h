@@ -24,6 +24,7 @@ class MirrorFaults {
 
   void add_step(const Step& step) { steps_.push_back(step); }
   void add_delay(Duration duration);
+  void begin_outage(FaultType type);  // run_steps() prolongs it until outage_index_ is reset.
   void run_steps();
   void add_promotion_steps(const MirrorFault& fault);
   void add_attachment_step();
@@ -40,7 +41,7 @@ class MirrorFaults {
   const Path primary_root_ = context_.cluster.archive.store;
   std::deque<Step> steps_;
   std::size_t pending_count_ = 0;            // Of the faults whose time has not come.
-  std::optional<std::size_t> outage_index_;  // Into Observation::faults, while a fault has steps.
+  std::optional<std::size_t> outage_index_;  // Into Observation::faults, until a store works again.
   SimulatedFileSystem::Snapshot former_primary_;
 };
 

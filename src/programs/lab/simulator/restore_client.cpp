@@ -112,6 +112,7 @@ bool RestoreClient::is_position_unproven(std::size_t index) const {
   return restore.ordered_by == kNoNode && status && status->state == TransferState::kRefused &&
          status->reason.code == ReasonCode::kOutOfOrder &&
          faults.find_fault(restore.node, {FaultType::kDiskLoss}, {{}, period.end}) &&
+         may_precede_first_contact(context_.scenario, context_.observation, restore.node, period.start) &&
          faults.find_fault(restore.node, {FaultType::kCrash}, {period.start});
 }
 
