@@ -15,6 +15,7 @@ constexpr std::uint64_t kChunksPerReadAhead = 8;
 constexpr std::size_t kMaximumChunkCount = 1024;
 constexpr std::uint64_t kMaximumReadAheadBytes = 96 * kMebibyte;
 constexpr Duration kMaximumReadAheadTime = 600ms;  // With more, OutboundFlow would consider the link lagging.
+constexpr Duration kDemandCheckAge = 1s;           // No shorter delay counts as a stall.
 constexpr Duration kDeferralTime = 200ms;
 constexpr std::size_t kManifestsPerBundle = 16;
 constexpr std::uint64_t kPayloadBytesPerManifestBundle = 128 * kKibibyte;
@@ -177,8 +178,8 @@ bool SendQueue::start_read(const Candidate& candidate, bool is_fallback, std::ui
   // Chunks are sent in the order of their keys, so the part index would otherwise wait for all other chunks.
   const std::uint64_t order_offset =
       IntervalSet(locate_index(*entry)).contains_range(range) ? 0 : range.begin;
-  chunks_[{candidate.first, entry->id, order_offset, ++last_serial_number_}] = {range,
-                                                                                entry->payload_generation};
+  chunks_[{candidate.first, entry->id, order_offset, ++last_serial_number_}] = {
+      range, entry->payload_generation, context_.get_time()};
   chunk_bytes_ += range.size();
 
   const auto finish = std::bind_front(&SendQueue::finish_read, this, last_serial_number_, entry->id, range);
@@ -246,6 +247,13 @@ void SendQueue::consume_chunk(Chunk& chunk, std::uint64_t end_offset) {
   chunk.remaining.begin = end_offset;
 }
 
+// A station that has stalled since the read no longer knows which ranges of a pull the node lacks.
+bool SendQueue::is_demand_outdated(const CustodyEntry& entry, const Chunk& chunk, Range range) const {
+  return entry.direction == Direction::kPull && context_.get_time() - chunk.start_time > kDemandCheckAge &&
+         context_.is_station(context_.self) &&
+         !context_.policy->select_ranges(entry, peer_).contains_range(range);
+}
+
 // Skips what a custodian has acknowledged since the read began: that is no longer in flight.
 SendQueue::ChunkMap::iterator SendQueue::find_ready_chunk() {
   for (auto position = chunks_.begin(); position != chunks_.end();) {
@@ -259,7 +267,7 @@ SendQueue::ChunkMap::iterator SendQueue::find_ready_chunk() {
     if (entry != nullptr && !entry->is_closed() && entry->payload_generation == chunk.payload_generation &&
         entry->descriptor == chunk.fragment->descriptor) {
       const Range required = entry->get_progress(peer_).in_flight.find_first_overlap(chunk.remaining);
-      if (!required.empty()) {
+      if (!required.empty() && !is_demand_outdated(*entry, chunk, required)) {
         consume_chunk(chunk, required.begin);
         return position;
       }

@@ -50,6 +50,7 @@ class SendQueue {
   struct Chunk {
     Range remaining;
     std::uint32_t payload_generation = 0;
+    MonotonicTime start_time;
     std::optional<Fragment> fragment;  // Empty while the read is under way.
   };
   using ChunkMap = std::map<ChunkKey, Chunk>;
@@ -60,6 +61,7 @@ class SendQueue {
   void finish_read(std::uint64_t serial_number, const TransferId& id, Range range,
                    std::optional<Fragment> fragment);
   void encrypt_chunk(std::uint64_t serial_number, const CustodyEntry& entry, Fragment fragment);
+  bool is_demand_outdated(const CustodyEntry& entry, const Chunk& chunk, Range range) const;
   ChunkMap::iterator find_ready_chunk();
   ChunkMap::iterator discard_chunk(ChunkMap::iterator chunk);
   void consume_chunk(Chunk& chunk, std::uint64_t end_offset);

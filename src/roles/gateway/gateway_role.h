@@ -234,7 +234,8 @@ class GatewayRole final : public TransferEndpoint,
   ShardIndexer shard_indexer_{agent_.context, shards_.get_object_store(),
                               std::bind_front(&GatewayRole::is_catalog_current, this)};
   NewDiskRecord new_disk_{agent_.context};
-  PullUsageSurvey pull_usage_{agent_.context, agent_.ledger, catalog_, new_disk_, shards_, pulls_, fleet_};
+  PullUsageSurvey pull_usage_{agent_.context, agent_.peers, agent_.ledger, catalog_,
+                              new_disk_,      shards_,      pulls_,        fleet_};
   ShardCollector shard_collector_{agent_.context,
                                   agent_.peers,
                                   pulls_,

@@ -257,6 +257,31 @@ TEST(SpillHistoryTest, RemedyForOrphanedChunksMatchesTheirKeys) {
               testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::StartsWith(prefix))));
 }
 
+// The first cleanup lists the chunks at 5 s, so the publication schedules another.
+TEST(SpillHistoryTest, ChunksStayWhileTheirGatewayAwaitsTheMirror) {
+  const SimulationCase simulation_case = parse_history(R"(
+settings seed=1 duration=40 drain=600 must_drain=true
+drain_passes
+node name=sat-1 role=orbital
+node name=gs-1 role=station
+node name=archive-1 role=archive storage_bytes=500000
+contact node=sat-1 station=gs-1 start=3 end=10 downlink_mbps=4 uplink_mbps=2 delay=0.03
+transfer row=1 time=0 node=sat-1 direction=push stream=a size_bytes=2000000
+mirror_fault type=mirror_outage time=2 duration=36
+)");
+  std::size_t chunk_count = 0;
+  const auto inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
+    if (context.get_time() != 30s) return;
+    EXPECT_EQ(context.observation.files.size(), 1);
+    nodes.begin()->second.get_store_disk().visit_files(
+        Path(context.cluster.archive.store) / "spill",
+        [&](const Path&, const SparseBytes&) { ++chunk_count; });
+  };
+  EXPECT_THAT(run_simulation(simulation_case, {.inspect_nodes = inspect_nodes}).violations,
+              testing::IsEmpty());
+  EXPECT_GT(chunk_count, 0);
+}
+
 std::string record_event_log(const SimulationCase& simulation_case) {
   std::ostringstream log;
   run_simulation(simulation_case, {.event_log = &log});

@@ -116,6 +116,20 @@ bool RestoreClient::is_position_unproven(std::size_t index) const {
          faults.find_fault(restore.node, {FaultType::kCrash}, {period.start});
 }
 
+// Whether the store has lost its ticket, and a node lists it as refused for that.
+bool RestoreClient::is_refused_without_ticket(const TransferId& id) const {
+  const auto has_lost_ticket = [&](const ObservedFault& fault) {
+    return fault.type != FaultType::kPromotion && fault.lost_ticket_ids.contains(id);
+  };
+  const auto lists_refusal = [&](const SimulatedNode& node) {
+    const auto status = node.is_running() ? node.get_engine().get_catalog().read_status(id) : std::nullopt;
+    return status && status->state == TransferState::kRefused &&
+           status->reason.code == ReasonCode::kOutOfOrder;
+  };
+  return std::ranges::any_of(context_.observation.faults, has_lost_ticket) &&
+         std::ranges::any_of(nodes_, lists_refusal, &SimulatedNodes::value_type::second);
+}
+
 void RestoreClient::check_outcomes() const {
   const FaultIndex faults = context_.index_faults();
   for (const auto& [index, reply] : replies_) {
@@ -134,7 +148,7 @@ void RestoreClient::check_outcomes() const {
                       : lists_size_refusal(node);
     const bool is_request_lost = restore.ordered_by == kNoNode ? has_lost_disk : is_ticket_forgotten(index);
     if (is_too_large || is_request_lost || is_position_unproven(index) ||
-        may_lack_published_file(context_, restore.row_index))
+        is_refused_without_ticket(reply.id) || may_lack_published_file(context_, restore.row_index))
       continue;
     context_.add_violation(
         Promise::kNoSilentDrop, restore.row_index,

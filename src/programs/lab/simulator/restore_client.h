@@ -19,6 +19,7 @@ class RestoreClient {
 
  private:
   bool is_ticket_forgotten(std::size_t index) const;
+  bool is_refused_without_ticket(const TransferId& id) const;
   bool is_position_unproven(std::size_t index) const;
   void request_restore(std::size_t index);
   void submit_restore(SimulatedNode& node, std::size_t index, const Submission& submission,

@@ -71,10 +71,16 @@ void PullUsageSurvey::handle_query(const PullUsageQuery& query,
                        Error(ErrorCode::kUnavailable, "{} is still reading the pull log of {}",
                              context_.get_name(context_.self), node_names.back())});
   }
-  const auto usage = std::make_shared<PullUsage>(
-      PullUsage{.positions = pulls_.get_log_positions(),
-                .unheard_node = new_disk_.find_unheard_node(pulls_.list_loaded_nodes()),
-                .disk_creation_time = new_disk_.get_creation_time()});
+  // A former owner can keep a node loaded, but gets none of its reports.
+  std::vector<NodeId> followed_nodes = pulls_.list_loaded_nodes();
+  std::erase_if(followed_nodes, [this](NodeId node) {
+    return peers_.select_gateway(node) != context_.self &&
+           !peers_.is_designated_follower(context_.self, node);
+  });
+  const auto usage =
+      std::make_shared<PullUsage>(PullUsage{.positions = pulls_.get_log_positions(),
+                                            .unheard_node = new_disk_.find_unheard_node(followed_nodes),
+                                            .disk_creation_time = new_disk_.get_creation_time()});
   for (const auto& data_set : pulls_.list_data_sets()) usage->data_sets.push_back(*data_set);
   const bool is_restored =
       std::ranges::any_of(usage->positions, [](const auto& item) { return item.second.epoch > 0; });

@@ -43,10 +43,11 @@ struct PullUsageQuery {
 // A gateway's record of its pulls is its ledger. The catalog only adds the bases of future deltas.
 class PullUsageSurvey {
  public:
-  PullUsageSurvey(const NodeContext& context, const Ledger& ledger, const Catalog& catalog,
-                  const NewDiskRecord& new_disk, const ShardServer& shards, const PullSource& pulls,
-                  FleetReader& fleet)
+  PullUsageSurvey(const NodeContext& context, const PeerTable& peers, const Ledger& ledger,
+                  const Catalog& catalog, const NewDiskRecord& new_disk, const ShardServer& shards,
+                  const PullSource& pulls, FleetReader& fleet)
       : context_(context),
+        peers_(peers),
         ledger_(ledger),
         catalog_(catalog),
         new_disk_(new_disk),
@@ -60,6 +61,7 @@ class PullUsageSurvey {
 
  private:
   const NodeContext& context_;
+  const PeerTable& peers_;
   const Ledger& ledger_;
   const Catalog& catalog_;
   const NewDiskRecord& new_disk_;

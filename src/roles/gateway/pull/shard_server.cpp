@@ -292,8 +292,8 @@ std::optional<Reason> ShardServer::find_read_failure(const TransferId& id) const
 }
 
 std::optional<Reason> ShardServer::find_failure(const CustodyEntry& entry) const {
-  return read_failures_.contains(entry.id) ? find_read_failure(entry.id)
-                                           : replies_.find_missing_object_reason(entry);
+  if (!read_failures_.contains(entry.id)) return replies_.find_missing_object_reason(entry);
+  return find_replacement(entry.id) ? std::nullopt : find_read_failure(entry.id);
 }
 
 std::uint64_t ShardServer::get_ticket_number(const TransferId& id) const {
@@ -313,14 +313,20 @@ void ShardServer::handle_read_result(CustodyEntry& entry, Range range, const std
   spdlog::warn("event=shard_read_failed id={} error={}", to_string(entry.id), error->what());
   if (!is_shard_lost(*error) && !is_persistent_device_error(entry, range, *error)) return;
   if (payloads_.repair_payload(entry)) return;
-  read_failures_.edit(entry) = {
+  const bool is_shard = entry.find_content()->get_origin().empty();
+  const ReadFailure failure{
       {ReasonCode::kDataLost,
        fmt::format("the archive has lost the data of \"{}\" ({}); {}, or abandon the pull",
                    entry.manifest->name, error->what(),
-                   entry.find_content()->get_origin().empty() ? "put the same content again"
-                                                              : "copy the file back from a backup")},
+                   is_shard ? "put the same content again" : "copy the file back from a backup")},
       range,
       entry.find_content()->payload_sha256};
+  if (!is_shard) return record_read_failure(entry, failure);
+  if (!busy_ids_.contains(entry.id)) look_up_replacement(entry, failure);
+}
+
+void ShardServer::record_read_failure(CustodyEntry& entry, const ReadFailure& failure) {
+  read_failures_.edit(entry) = failure;
   schedule_retry(entry.id);
   handlers_.handle_availability_change(entry);
 }
@@ -389,28 +395,34 @@ void ShardServer::retry_read(const CustodyEntry& entry) {
                   if (!read_failures_.contains(id)) return;
                   const CustodyEntry& failed_entry = *ledger_.find_entry(id);
                   if (failed_entry.find_content()->get_origin().empty())
-                    return look_up_replacement(failed_entry);
+                    return look_up_replacement(failed_entry, read_failures_.get(id));
                   const MonotonicTime now = context_.get_time();
                   read_failures_.edit(failed_entry).retry_time = now + kRetryIdleFactor * (now - start_time);
                 });
 }
 
-// A put may encode the same content differently, and then does not repair the pull's payload.
-void ShardServer::look_up_replacement(const CustodyEntry& entry) {
+// The store may have another payload of the file: the lost one was a delta, or a put has encoded the same
+// content differently. A new `failure` is recorded only with that result, because such a pull has not failed.
+void ShardServer::look_up_replacement(const CustodyEntry& entry, ReadFailure failure) {
   busy_ids_.insert(entry.id);
   const auto shard = std::make_shared<std::optional<Content>>();
   Manifest request = *entry.manifest;
   request.content = *entry.find_content();
   context_.loop.submit_work(
       WorkLane::kRequest, [this, shard, request] { *shard = find_current_payload(request); },
-      [this, shard, id = entry.id](const std::optional<Error>&) {  // The read reports a failing store.
+      [this, shard, id = entry.id, failure = std::move(failure),
+       was_recorded = read_failures_.contains(entry.id)](
+          const std::optional<Error>&) mutable {  // The read reports a failing store.
         busy_ids_.erase(id);
-        if (!*shard || !read_failures_.contains(id)) return;
-        CustodyEntry& failed_entry = *ledger_.find_entry(id);
-        const Content& content = *failed_entry.find_content();
-        if ((*shard)->sha256 != content.sha256 || (*shard)->payload_sha256 == content.payload_sha256) return;
-        if (std::exchange(read_failures_.edit(failed_entry).replacement, *shard) != *shard)
-          handlers_.handle_availability_change(failed_entry);
+        CustodyEntry* failed_entry = ledger_.find_entry(id);
+        const Content* content = failed_entry != nullptr ? failed_entry->find_content() : nullptr;
+        if (content == nullptr || content->payload_sha256 != failure.payload_sha256 ||
+            was_recorded != read_failures_.contains(id))
+          return;
+        const bool is_new_replacement =
+            *shard && (*shard)->payload_sha256 != failure.payload_sha256 && *shard != failure.replacement;
+        if (is_new_replacement) failure.replacement = *shard;
+        if (is_new_replacement || !was_recorded) record_read_failure(*failed_entry, failure);
       });
 }
 

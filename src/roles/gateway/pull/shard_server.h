@@ -54,12 +54,13 @@ class ShardServer {
   std::optional<PayloadEncryption> describe_encryption(const CustodyEntry& entry) const;
   bool lacks_payload_key(const CustodyEntry& entry) const;  // The one that the pull names.
   std::optional<Reason> find_read_failure(const TransferId& id) const;
-  // Another payload of an unreadable shard's content, which was put again.
+  // Another payload of an unreadable shard's content.
   std::optional<Content> find_replacement(const TransferId& id) const {
     return read_failures_.get(id).replacement;
   }
-  std::optional<Reason> find_failure(const CustodyEntry& entry) const;  // That, or a missing object.
-  std::uint64_t get_ticket_number(const TransferId& id) const;          // In its reply, or 0.
+  // A read failure without a replacement, or a missing object.
+  std::optional<Reason> find_failure(const CustodyEntry& entry) const;
+  std::uint64_t get_ticket_number(const TransferId& id) const;  // In its reply, or 0.
   bool is_provisional(const TransferId& id) const;
   const Manifest* find_final_reply(const TransferId& id) const {
     return is_provisional(id) ? nullptr : replies_.find_reply(id);
@@ -104,7 +105,8 @@ class ShardServer {
   void expire_failures();
   void retry_pulls();
   void retry_read(const CustodyEntry& entry);
-  void look_up_replacement(const CustodyEntry& entry);
+  void look_up_replacement(const CustodyEntry& entry, ReadFailure failure);
+  void record_read_failure(CustodyEntry& entry, const ReadFailure& failure);
   void run_lookup(const Manifest& request, Lookup& lookup) const;  // Blocks.
 
   void record_store_result(const CustodyEntry& entry, const std::optional<Error>& error);

@@ -20,8 +20,8 @@ bool SpillCleaner::is_payload_obsolete(const TransferId& id) const {
          allows_release(files_.read_file_states({&*push, 1}).front().condition);
 }
 
-SpillCleaner::ChunkSizes SpillCleaner::remove_final_chunks(
-    const std::set<std::string>& skipped_gateways) const {
+SpillCleaner::ChunkSizes SpillCleaner::remove_final_chunks(const std::set<std::string>& skipped_gateways,
+                                                           const std::set<TransferId>& held_ids) const {
   ChunkSizes chunk_sizes;
   for (const std::string& gateway_name : store_.list_children(kSpillKey)) {
     if (skipped_gateways.contains(gateway_name)) continue;
@@ -35,7 +35,7 @@ SpillCleaner::ChunkSizes SpillCleaner::remove_final_chunks(
       chunk_sizes[gateway_name][chunk->descriptor.id] += chunk->size_bytes;
     }
     for (const auto& [id, jobs] : removals) {
-      if (!is_payload_obsolete(id)) continue;
+      if (held_ids.contains(id) || !is_payload_obsolete(id)) continue;
       store_.run_jobs(jobs);
       chunk_sizes[gateway_name].erase(id);
     }
@@ -119,7 +119,10 @@ JobAttempt SpillCleaner::prepare_cleanup() {
   // A running gateway removes its own chunks, which it may read until it learns of the outcome.
   std::set<std::string> running_gateways;
   for (const NodeId gateway : peers_.get_open_gateways()) running_gateways.insert(context_.get_name(gateway));
-  return {[=, this] { *chunk_sizes = remove_final_chunks(running_gateways); },
+  // This gateway signals custody of its chunks until it releases the push, which can wait for the mirror.
+  std::set<TransferId> held_ids;
+  for (const PayloadDescriptor& descriptor : context_.store.list_payloads()) held_ids.insert(descriptor.id);
+  return {[=, this] { *chunk_sizes = remove_final_chunks(running_gateways, held_ids); },
           [this, chunk_sizes] {
             search_pushes(*chunk_sizes);
             pending_ids_.clear();

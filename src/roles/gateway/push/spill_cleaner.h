@@ -26,7 +26,8 @@ class SpillCleaner {
   JobAttempt prepare_cleanup();
   bool is_payload_obsolete(const TransferId& id) const;  // Blocks.
   // Blocks. Returns the chunks that stay, because the archive may need them.
-  ChunkSizes remove_final_chunks(const std::set<std::string>& skipped_gateways) const;
+  ChunkSizes remove_final_chunks(const std::set<std::string>& skipped_gateways,
+                                 const std::set<TransferId>& held_ids) const;
   void search_pushes(ChunkSizes chunk_sizes);
   void report_orphaned_chunks(ChunkSizes chunk_sizes, const TransferSearch& search);
 
