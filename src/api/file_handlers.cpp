@@ -32,6 +32,9 @@ Direction get_inbound_direction(const NodeConfig& node) {
 
 TransferStatus get_published_transfer(const ApiCall& call) {
   TransferStatus status = call.get_transfer();
+  if (is_unmirrored(status))
+    throw Error(ErrorCode::kNotFound, "transfer {} is queued, not visible: {}", call.id_text,
+                status.reason.text);
   if (status.path.empty()) {
     throw Error(ErrorCode::kNotFound, "transfer {} is {}, not visible", call.id_text,
                 to_string(status.state));

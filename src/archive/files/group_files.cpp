@@ -107,6 +107,8 @@ std::optional<std::string> explain_unusable_steps(std::span<const GroupStep> ste
   }
   for (const TransferStatus& file : select_rank_files(step)) {
     if (!file.is_deleted) continue;
+    if (file.reason.code == ReasonCode::kWaitingForRepublication)
+      return fmt::format("{} awaits rank {}: {}", path, find_group_member(file)->rank, file.reason.text);
     return fmt::format("the store lacks {}, which is rank {} of {}: copy it back, or run `obt rm {}`",
                        file.path, find_group_member(file)->rank, path, path);
   }
