@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Measures what a mirror adds between two MinIO servers: requests, the delay of a release, and a failover."""
 
+import argparse
 import collections
 import functools
 import importlib
@@ -20,6 +21,7 @@ pytest, s3_support, test_mirror = map(importlib.import_module, ("pytest", "s3_su
 IDLE_SECONDS = 10
 SMALL_PUSH_COUNT = 20
 LARGE_FILE_BYTES = 256 << 20
+COPIED_FILE_BYTES = 1 << 30
 
 
 def count_requests(store: Any, counts: collections.Counter[str], label: str) -> None:
@@ -93,7 +95,33 @@ def run_case(directory: Path, has_mirror: bool, counts_requests: bool) -> None:
             server.kill_process()
 
 
+def measure_copy_rate(directory: Path, uses_s3: bool) -> None:
+    """The rate is that of one push, from its publication until its release."""
+    servers: list[Any] = [
+        s3_support.MinioServer(directory / name, pytest.MonkeyPatch()) if uses_s3 else None for name in "ab"
+    ]
+    cluster = test_mirror.MirroredCluster(directory, servers)
+    try:
+        test_mirror.start_with_mirror(cluster)
+        (directory / "file").write_bytes(os.urandom(COPIED_FILE_BYTES))
+        transfer_id = cluster.run_json("sat-01", "push", directory / "file", "--stream", "s")["id"]
+        test_mirror.wait_until(lambda: cluster.get_status({"id": transfer_id}).get("state") == "visible")
+        seconds = measure_seconds(lambda: cluster.run_command("sat-01", "wait", transfer_id))
+        print(f"{'MinIO' if uses_s3 else 'Directories'}: {COPIED_FILE_BYTES / seconds / 1e6:.0f} MB/s")
+    finally:
+        cluster.kill_nodes(*cluster.processes)
+        for server in servers if uses_s3 else []:
+            server.kill_process()
+
+
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--copy-rate", action="store_true", help="measure only the copy of one large push")
+    if parser.parse_args().copy_rate:
+        for uses_s3 in (False, True):
+            with tempfile.TemporaryDirectory() as directory:
+                measure_copy_rate(Path(directory), uses_s3)
+        return
     for has_mirror in (False, True):
         print("With a mirror:" if has_mirror else "Without a mirror:", flush=True)
         for counts_requests in (True, False):

@@ -101,7 +101,7 @@ def start_with_mirror(cluster):
 
 def test_promoted_mirror_has_everything_that_was_confirmed(cluster):
     start_with_mirror(cluster)
-    large_content = os.urandom(20 << 20)
+    large_content = os.urandom(41 << 20)  # It has two slices.
     (cluster.directory / "large").write_bytes(large_content)
     cluster.run_command("sat-01", "push", cluster.directory / "large", "--stream", "s", "--wait")
     deleted_file = cluster.publish_file("deleted")
@@ -260,12 +260,14 @@ def test_unmirrored_push_is_abandoned_only_by_id_and_its_stream_continues(cluste
     cluster.run_command(gateway, "wait", transfers[1]["id"], "--timeout", "1s", expected_status=4)
     assert cluster.run_json(gateway, "status", "--state", "failed")["transfers"] == []
     assert cluster.find_problem("file_missing") is None
+    assert "is queued" in cluster.run_command(gateway, "rm", transfers[1]["id"], expected_status=1).stderr
     assert cluster.run_json(gateway, "abandon", "--lost")["file_count"] == 0
     for index in (1, 3, 4):  # No manifest names the first of two consecutive ones.
         cluster.run_command(gateway, "abandon", transfers[index]["id"])
     cluster.start_nodes("sat-01")
     cluster.publish_file("seventh")
     wait_for_state_on_gateways(cluster, transfers[1], "abandoned")
+    wait_until(lambda: cluster.get_status(transfers[1], "sat-01")["state"] == "abandoned")
     wait_until(lambda: cluster.list_files() == {1: "first", 2: "second", 4: "fourth", 7: "seventh"})
 
 

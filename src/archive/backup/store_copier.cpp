@@ -3,9 +3,11 @@
 #include <deque>
 #include <future>
 
+#include "archive/files/slice_verification.h"
 #include "archive/recovery/archive_identity.h"
 #include "base/core/parallel_jobs.h"
 #include "format/content/payload/part_index.h"
+#include "format/manifest/file_slices.h"
 #include "format/manifest/hash_chain.h"
 
 namespace obt {
@@ -67,12 +69,10 @@ void StoreCopier::copy_object(const ObjectDescriptor& descriptor) {
   if (const std::optional<StagedCopy> copy = stage_object(descriptor)) expose_object(*copy);
 }
 
-std::optional<StagedCopy> StoreCopier::stage_object(ObjectDescriptor descriptor,
-                                                    std::optional<std::uint64_t> size_bytes) {
+std::optional<StagedCopy> StoreCopier::stage_object(ObjectDescriptor descriptor, const Content* content) {
   const bool is_hash_known = descriptor.sha256 != Sha256Digest{};
   if (!is_hash_known) descriptor.sha256 = compute_object_sha256(source_, descriptor);
-  if (!destination_.find_absent_objects({descriptor.key}).empty())
-    return write_object(descriptor, size_bytes);
+  if (!destination_.find_absent_objects({descriptor.key}).empty()) return write_object(descriptor, content);
   if (is_destination_intact(descriptor)) {
     if (options_.is_mirror) sync_exposure(descriptor.key);
     return std::nullopt;
@@ -84,7 +84,7 @@ std::optional<StagedCopy> StoreCopier::stage_object(ObjectDescriptor descriptor,
   }
   check_source_hash(descriptor, compute_object_sha256(source_, descriptor));
   destination_.remove_object(descriptor.key);
-  return write_object(descriptor, size_bytes);
+  return write_object(descriptor, content);
 }
 
 void StoreCopier::expose_object(const StagedCopy& copy) {
@@ -117,27 +117,54 @@ void StoreCopier::check_source_hash(const ObjectDescriptor& descriptor, const Sh
               source_.format_location(descriptor.key), format_hex(sha256), format_hex(descriptor.sha256));
 }
 
-StagedCopy StoreCopier::write_object(const ObjectDescriptor& descriptor,
-                                     std::optional<std::uint64_t> size_bytes) const {
+StagedCopy StoreCopier::write_object(const ObjectDescriptor& descriptor, const Content* content) const {
   if (!source_.find_absent_objects({descriptor.key}).empty())
     throw Error(ErrorCode::kNotFound, "{} does not exist", source_.format_location(descriptor.key));
   const std::string staging_name = destination_.create_staging_name();
   try {
     const std::unique_ptr<ObjectWriter> writer = destination_.begin_object(staging_name, descriptor);
-    const std::uint64_t written_bytes = write_parts(descriptor, size_bytes, *writer);
+    const std::optional<std::uint64_t> size_bytes =
+        content ? std::optional(content->size_bytes) : std::nullopt;
+    if (size_bytes) writer->set_final_size(*size_bytes);
+    const bool uses_slices =
+        content && !content->slice_states.empty() && options_.uses_threads && !writer->needs_ordered_parts();
+    if (uses_slices && !write_slices(descriptor, *content, *writer)) {
+      // The file or only its slice states are wrong. One SHA-256 stream decides.
+      destination_.discard_staging(staging_name);
+      const Content plain_content{.size_bytes = content->size_bytes};
+      return write_object(descriptor, &plain_content);
+    }
+    const std::uint64_t written_bytes =
+        uses_slices ? *size_bytes : write_parts(descriptor, size_bytes, *writer);
     destination_.run_jobs(writer->begin_unpacking());
     return {writer->finish_object(), written_bytes};
   } catch (const Error& error) {
     destination_.discard_staging(staging_name);
     // S3 accepts tar archives that cannot be unpacked. A directory store reads such a file as the directory.
     if (!descriptor.is_directory || error.get_code() != ErrorCode::kInvalidArgument) throw;
-    return write_object({descriptor.key, descriptor.sha256}, size_bytes);
+    return write_object({descriptor.key, descriptor.sha256}, content);
   }
+}
+
+void StoreCopier::check_cancellation() const {
+  if (options_.is_cancelled && *options_.is_cancelled)
+    throw Error(ErrorCode::kUnavailable, "the copy was cancelled");
+}
+
+// Returns false unless the written bytes have content.sha256.
+bool StoreCopier::write_slices(const ObjectDescriptor& descriptor, const Content& content,
+                               ObjectWriter& writer) const {
+  const std::uint64_t part_bytes = compute_part_bytes(content.size_bytes);
+  OBT_CHECK(compute_slice_bytes(content.size_bytes) % part_bytes == 0);
+  const auto write_part = [&](std::uint64_t offset, ByteView bytes) {
+    writer.write_part(offset / part_bytes, offset, bytes);
+  };
+  return verify_slices(source_, descriptor, content, [this] { check_cancellation(); },
+                       {part_bytes, write_part});
 }
 
 std::uint64_t StoreCopier::write_parts(const ObjectDescriptor& descriptor,
                                        std::optional<std::uint64_t> size_bytes, ObjectWriter& writer) const {
-  if (size_bytes) writer.set_final_size(*size_bytes);
   Sha256Hasher hasher;
   Bytes part;
   std::size_t part_index = 0;
@@ -159,8 +186,7 @@ std::uint64_t StoreCopier::write_parts(const ObjectDescriptor& descriptor,
     if (!may_use_thread || pending_parts.size() == kMaximumPendingPartCount) finish_oldest_part();
   };
   source_.read_object(descriptor, [&](ByteView bytes) {
-    if (options_.is_cancelled && *options_.is_cancelled)
-      throw Error(ErrorCode::kUnavailable, "the copy was cancelled");
+    check_cancellation();
     hasher.append_bytes(bytes);
     while (!bytes.empty()) {
       const std::size_t part_bytes = size_bytes ? compute_part_bytes(*size_bytes)

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "archive/object_store/object_store.h"
+#include "format/manifest/manifest.h"
 
 namespace obt {
 
@@ -64,9 +65,9 @@ class StoreCopier {
   // if it is damaged and the source's is intact. If that hash is zero, the object is only created or
   // compared. Throws kNotFound if the source lacks the object, and kMalformedData if it is corrupt there.
   void copy_object(const ObjectDescriptor& descriptor);
-  // Its two steps. The first returns nullopt if the destination has the object.
-  std::optional<StagedCopy> stage_object(ObjectDescriptor descriptor,
-                                         std::optional<std::uint64_t> size_bytes = std::nullopt);
+  // Its two steps. The first returns nullopt if the destination has the object. With the file's `content`,
+  // its parts are copied in parallel.
+  std::optional<StagedCopy> stage_object(ObjectDescriptor descriptor, const Content* content = nullptr);
   void expose_object(const StagedCopy& copy);
   // Makes an existing object of the destination durable, in case its writer was interrupted.
   void sync_exposure(const Path& key) const { destination_.sync_records(key.parent_path().parent_path()); }
@@ -89,7 +90,9 @@ class StoreCopier {
  private:
   bool is_destination_intact(const ObjectDescriptor& descriptor) const;
   void check_source_hash(const ObjectDescriptor& descriptor, const Sha256Digest& sha256) const;
-  StagedCopy write_object(const ObjectDescriptor& descriptor, std::optional<std::uint64_t> size_bytes) const;
+  StagedCopy write_object(const ObjectDescriptor& descriptor, const Content* content) const;
+  bool write_slices(const ObjectDescriptor& descriptor, const Content& content, ObjectWriter& writer) const;
+  void check_cancellation() const;
   std::uint64_t write_parts(const ObjectDescriptor& descriptor, std::optional<std::uint64_t> size_bytes,
                             ObjectWriter& writer) const;
 

@@ -6,9 +6,16 @@
 
 namespace obt {
 
+// Gets each block of a slice in order, and those of several slices concurrently.
+struct SliceBlockSink {
+  std::uint64_t block_bytes = kBulkChunkBytes;  // A power of two. A block is shorter only at a slice's end.
+  std::function<void(std::uint64_t offset, ByteView bytes)> consume_block;
+};
+
 // True proves that the object has content.sha256. False proves nothing, because the states may be absent or
-// wrong. Throws only kUnavailable. check_cancellation() is called for each block, by one thread at a time.
+// wrong. Throws only kUnavailable and the errors of `sink`. check_cancellation() is called for each block, by
+// one thread at a time.
 bool verify_slices(ObjectStore& store, const ObjectDescriptor& descriptor, const Content& content,
-                   const std::function<void()>& check_cancellation);
+                   const std::function<void()>& check_cancellation, const SliceBlockSink& sink = {});
 
 }  // namespace obt

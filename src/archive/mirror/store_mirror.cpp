@@ -282,7 +282,7 @@ std::optional<StagedCopy> StoreMirror::stage_file(StoreCopier& copier, const std
   auto& slots = content.size_bytes > kMinimumPartBytes ? large_file_slots_ : small_file_slots_;
   slots.acquire();
   const std::unique_ptr<std::counting_semaphore<>, FileSlotReleaser> slot(&slots);
-  return copier.stage_object({key, content.sha256, content.is_directory}, content.size_bytes);
+  return copier.stage_object({key, content.sha256, content.is_directory}, &content);
 }
 
 bool StoreMirror::is_deleted(const std::string& node_name, const TransferId& id) {

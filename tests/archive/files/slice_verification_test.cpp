@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <mutex>
 
 #include "archive/object_store/directory/directory_store.h"
 #include "base/core/temporary_directory.h"
@@ -27,9 +28,10 @@ class SliceVerificationTest : public testing::Test {
     content_.sha256 = hasher.get_digest();
   }
 
-  bool verify_file() {
+  bool verify_file(const SliceBlockSink& sink = {}) {
     const auto store = create_directory_store({directory_.get_path(), "gateway"}, file_system_, random_);
-    return verify_slices(*store, {"file"}, content_, [] {});
+    return verify_slices(
+        *store, {"file"}, content_, [] {}, sink);
   }
 
   void write_byte(std::uint64_t offset, char value) {
@@ -57,6 +59,24 @@ TEST_F(SliceVerificationTest, RejectsAnotherSize) {
     std::filesystem::resize_file(path_, size_bytes);
     EXPECT_FALSE(verify_file()) << size_bytes;
   }
+}
+
+TEST_F(SliceVerificationTest, PassesEachBlockToTheSink) {
+  constexpr std::uint64_t kBlockBytes = kMinimumSliceBytes / 2;
+  std::mutex mutex;
+  std::map<std::uint64_t, std::uint64_t> sizes;
+  EXPECT_TRUE(verify_file({kBlockBytes, [&](std::uint64_t offset, ByteView bytes) {
+                             const std::scoped_lock lock(mutex);
+                             sizes[offset] += bytes.size();
+                           }}));
+  EXPECT_EQ(sizes, (decltype(sizes){{0, kBlockBytes}, {kBlockBytes, kBlockBytes}, {2 * kBlockBytes, 100}}));
+}
+
+TEST_F(SliceVerificationTest, ThrowsTheErrorOfTheSink) {
+  const auto reject_block = [](std::uint64_t, ByteView) {
+    throw Error(ErrorCode::kStorageExhausted, "full");
+  };
+  EXPECT_THROW(verify_file({.consume_block = reject_block}), Error);
 }
 
 TEST(SliceStatesTest, ListsTheStatesBetweenAtMostEightSlices) {
