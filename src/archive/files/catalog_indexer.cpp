@@ -274,14 +274,20 @@ void CatalogIndexer::handle_tick() {
 
 // It is a job of its own, because a store may deny some removals for good.
 JobAttempt CatalogIndexer::prepare_removal() {
-  return {[this, republished_files = republished_files_] {
-            for (const TransferStatus& file : republished_files) files_.finish_republication(file);
+  const auto finished_count = std::make_shared<std::ptrdiff_t>();
+  const auto erase_finished_files = [this, finished_count] {
+    republished_files_.erase(republished_files_.begin(), republished_files_.begin() + *finished_count);
+  };
+  return {[this, republished_files = republished_files_, finished_count] {
+            for (; *finished_count < std::ssize(republished_files); ++*finished_count)
+              files_.finish_republication(republished_files[*finished_count]);
             files_.finish_deletions();
           },
-          [this, count = std::ssize(republished_files_)] {
-            republished_files_.erase(republished_files_.begin(), republished_files_.begin() + count);
+          [this, erase_finished_files] {
+            erase_finished_files();
             removal_job_.schedule_attempt(kFileCheckInterval);
-          }};
+          },
+          [erase_finished_files](const Error&) { erase_finished_files(); }};
 }
 
 void CatalogIndexer::finish_republication(TransferStatus file) {

@@ -131,8 +131,17 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files, Deletio
   // A gateway that has restored a missing file meanwhile may have read the log before this record.
   for (const TransferStatus& file : files) {
     if (file.is_missing && list_other_pushes_at_path(file).empty() && confirm_returned_file(*store_, file))
-      store_->remove_object(format_file_key(file));
+      remove_returned_file(file);
   }
+}
+
+// The first deletion of a missing file has no key. A mirror or a backup may have copied the file since, and
+// removes only what a record names.
+void PublishedFiles::remove_returned_file(const TransferStatus& file) const {
+  const DeletionRecord record{.ids = {file.id}, .keys = {format_file_key(file)}, .is_finished = true};
+  remove_objects(*store_, record.keys);
+  for (bool is_appended = false; !is_appended;)
+    is_appended = deletions_->append_record(apply_new_deletions(), record).is_appended;
 }
 
 // Each deletion of shards finishes the previous one before its own record is appended.
@@ -180,7 +189,7 @@ void PublishedFiles::delete_shards(const Retirement& deletion, const ShardUsageR
 // records.
 void PublishedFiles::finish_republication(const TransferStatus& file) const {
   if (list_needed_keys({&file, 1}).empty() && catalog_.read_status(file.id).value_or(file).is_deleted)
-    remove_objects(*store_, {format_file_key(file)});
+    remove_returned_file(file);
 }
 
 void PublishedFiles::delete_inbox_files(std::span<const TransferStatus> files, DeletionKind kind) const {

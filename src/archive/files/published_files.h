@@ -135,6 +135,7 @@ class PublishedFiles {
   // Returns the record's index. It updates `record` if other deletions precede it.
   std::uint64_t append_deletion_record(std::span<const TransferStatus> pushes, DeletionKind kind,
                                        DeletionRecord& record, const BlockingJob& confirm_deletion) const;
+  void remove_returned_file(const TransferStatus& file) const;
   void finish_last_shard_deletion(std::uint64_t end_index) const;
   DeletionRecord omit_needed_paths(DeletionRecord record) const;
   void delete_inbox_files(std::span<const TransferStatus> files, DeletionKind kind) const;

@@ -118,6 +118,20 @@ TEST_P(FileStateTest, RmRemovesNoFileOfAnotherPush) {
             remaining_contents.contains(GetParam()) ? remaining_contents.at(GetParam()) : "");
 }
 
+struct RepublicationTest : FileStateTest {};
+
+TEST_F(RepublicationTest, RecordsTheKeyOfAFileThatWasDeletedWhileMissing) {
+  const RecordLog log(*directory, kDeletionLogKey);
+  log.append_record({}, DeletionRecord{.ids = {newer.id}, .is_finished = true});
+  files.finish_republication(older);
+  files.finish_republication(newer);
+  EXPECT_EQ(read_object(older), "step 1");
+  EXPECT_EQ(read_object(newer), "");
+  const std::vector<DeletionRecord> records = log.read_records<DeletionRecord>({}).records;
+  ASSERT_EQ(records.size(), 2);
+  EXPECT_EQ(records.back().keys, std::vector{format_file_key(newer)});
+}
+
 TEST_P(FileStateTest, InterruptedDeletionRemovesNoFileOfAnotherPush) {
   inject_fault();
   const bool is_reused = read_object(newer) == "step 3";
