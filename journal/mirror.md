@@ -25,8 +25,18 @@ docs/benchmarks.md has the table, from one run at a load average of 120 on 32 co
 - **Bytes.** The minimum is one write to each store. Reading again adds one read of the primary, in its own region:
   3 transfers of each byte through the gateway's network interface instead of 2, beside the one from the station.
 - **Delay.** Writing to both would hide the copy behind the pass. Reading again delays the release by the file's size
-  over the copy rate: 1.1 to 1.2 s for 256 MiB here, or about 230 MB/s for one file, with one SHA-256 stream and four parts in
-  flight. That is 3 minutes for 40 GB, so a large push is usually released one pass later than without a mirror.
+  over the copy rate, so a large push is usually released one pass later than without a mirror. The first design had one
+  SHA-256 stream and four parts in flight. Its 230 MB/s were mostly the load of the machine. A file is now copied as the up to eight
+  slices whose SHA-256 states its manifest has, by the code of `obt verify`. The table has MB/s for 1 GiB on tmpfs, from `mirror_costs.py --copy-rate`,
+  alternately, with builds at `-O1` on 20 shared cores.
+
+  | Load average | Directories: one stream | Slices | MinIO: one stream | Slices |
+  |---|---|---|---|---|
+  | 45 | 681, 660, 668 | 1463, 1294, 1053 | 534, 731, 681 | 850, 850, 620 |
+  | 100, with 1000 MiB | 633, 640, 547, 665 | 904, 832, 782, 973 | 391, 353, 431, 402 | 415, 377, 392, 399 |
+
+  So MinIO's gain is within the noise here. A GB costs the gateway 3.2 CPU s and the two servers 4.3. A distant mirror, where eight uploads should beat four, was not measured.
+  A server-side copy needs both buckets in one service, and verifies no SHA-256, so a damaged file would be mirrored and then released.
   Files are copied in parallel, four large ones for each gateway.
 - **Why not both at once.** Staging resumes after a restart, retries single parts, and can be a hard link or a
   server-side copy. Each would need a second state, a slow mirror would hold the parts' memory and so delay visibility,
@@ -64,6 +74,8 @@ docs/benchmarks.md has the table, from one run at a load average of 120 on 32 co
 | An unmirrored push was `failed` | It shared `is_missing` with lost files, and three places guessed which it was; one read the whole log. | Its reason code says so, and its reported state is `queued`. The owner creates a ledger entry, so the usual search for copies can fail it. |
 | A restore was refused as naming no push (seed 103000099) | The catalog's silence counted as proof while the log was closed. | `is_unknown_push()` first looks for the log's reopening. That also covers `accept`. |
 | A false `newest_file_vanished` (seed 99000068) | The gateway's disk was full, so only its memory had the amendment, and the check read the database. | It reads the memory too, and pauses until the catalog is compared with a new epoch. |
+| `rm` of an unmirrored push made it `abandoned` on the gateway and `visible` in orbit | It was deleted as a lost file. | `rm` refuses it like any queued push. After `abandon` the satellite still shows `visible` until the gateway's next query. Sending `abandoned` at once could disagree for good with a concurrent publication. |
+| A deleted file stayed in the next mirror | It was published again during its deletion, and then removed without a record. | That removal appends a record with the key. |
 | `rm` hung on a gateway that was not the owner | Only the owner copies a log, so only it saw the error. | A failing gateway says so each second, and the waiting one then tries the copy itself. Trying after a timeout would send every large file twice. A failure record in the primary fails when that is full too. |
 | No deletion freed a full mirror | Deletions wait for the pushes that lack the space. | On `kStorageExhausted` the deleted files go before their records. Their successors are unreleased, so they keep their other copies. |
 

@@ -36,5 +36,7 @@ the batch's objects, which are staged again from their payloads. After `accept`,
 | One server-side copy at a time in each gateway | Two gateways still deadlock. |
 | A write-once record that declares a base retained or void, and a second key for its next attempt | Correct, but it changes the layout for the collector, the backup and the mirror, and adds a write to each checkpoint. |
 | Always upload base and file, and never copy | It removes the stall of bases, and doubles the upload of every gateway that is behind, with or without a quota. |
+| Stop copying after the first quota error | The bases that filled the bucket are already exposed. |
+| Copy only for the first file of each stream | Two streams still deadlock with 2.5 checkpoints of free space. |
 
 None of them covers spilled ranges. Their reservation needs the free space, which S3 does not report.
