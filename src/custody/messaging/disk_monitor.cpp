@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/endian/conversion.hpp>
+#include <ranges>
 
 #include "base/security/keyed_hash.h"
 #include "custody/store/node_records.h"
@@ -22,6 +23,8 @@ constexpr const char* kRemedy =
     "Check that the right disk is mounted there. If not, stop the node, mount it and start the node again.";
 
 constexpr std::size_t kMaximumEarlierDiskCount = 16;
+// In each interval. One witness with the newest position suffices to notice a rollback.
+constexpr std::size_t kMaximumUpdatedWitnessCount = 8;
 
 }  // namespace
 
@@ -69,7 +72,10 @@ bool DiskMonitor::is_boot_checked() const {
 void DiskMonitor::record_revocation() {
   context_.store.get_integrity().advance_position();
   save_history();
-  context_.store.request_commit([this] { send_reports(); });
+  context_.store.request_commit([this] {
+    send_reports();
+    if (is_boot_durable_) update_witnesses(SIZE_MAX);
+  });
 }
 
 std::set<NodeId> DiskMonitor::list_witnesses() const {
@@ -92,10 +98,20 @@ void DiskMonitor::send_reports() {
   }
   if (!is_boot_durable_) return;
   for (const NodeId id : list_witnesses()) {
-    const Witness& witness = witnesses_[id];
-    if (!witness.knows_boot || witness.reported_position != get_state().position) send_report(id);
+    if (!witnesses_[id].knows_boot) send_report(id);
   }
+  update_witnesses(context_.is_orbital(context_.self) ? SIZE_MAX : kMaximumUpdatedWitnessCount);
   report_timer_.arm_after(kReportInterval);
+}
+
+// Those with the oldest positions go first, so the reports rotate through all witnesses.
+void DiskMonitor::update_witnesses(std::size_t limit) {
+  std::set<std::pair<std::uint64_t, NodeId>> outdated_witnesses;
+  for (const NodeId id : list_witnesses()) {
+    if (const std::uint64_t position = witnesses_[id].reported_position; position != get_state().position)
+      outdated_witnesses.emplace(position, id);
+  }
+  for (const auto& [position, id] : outdated_witnesses | std::views::take(limit)) send_report(id);
 }
 
 void DiskMonitor::send_report(NodeId witness_id) {

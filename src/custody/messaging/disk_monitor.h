@@ -60,6 +60,7 @@ class DiskMonitor {
   DiskState get_state() const;
   std::set<NodeId> list_witnesses() const;
   void send_reports();
+  void update_witnesses(std::size_t limit);
   void send_report(NodeId witness_id);
   void handle_report(const MessageOrigin& origin, const DiskReport& report);
   void handle_reply(const MessageOrigin& origin, const DiskReportReply& reply);

@@ -317,6 +317,27 @@ TEST_P(SimulatedPartitionTest, AnyGatewayTakesCommandsForATransferThatItLacks) {
   for (const RowOutcome& row : run_fleet().rows) EXPECT_EQ(row.state, RowState::kAbandoned);
 }
 
+TEST_P(SimulatedPartitionTest, BusyGatewayUpdatesFewWitnessesAndItsRollbackIsNoticed) {
+  constexpr std::size_t kIdleStationCount = 60;
+  const NodeId first_idle_station = scenario.nodes.size() + 1;
+  for (std::size_t index = 0; index < kIdleStationCount; ++index)
+    scenario.nodes.push_back({fmt::format("idle-{}", index), Role::kStation});
+  add_push(25 * kBytesPerSecond);
+  add_pass(kStation, 1s, 35s);
+  scenario.events = {{22s, kRollback, owner, 1s, 19s}};
+  std::size_t packet_count = 0;
+  simulation_case.packet_filter = [&](NodePair pair, Duration time, std::size_t) {
+    packet_count += pair.first == owner && pair.second >= first_idle_station && 10s <= time && time < 20s;
+    return std::optional<Duration>(0s);
+  };
+  actions.emplace_back(28s, owner, [](Engine& engine) {
+    EXPECT_THAT(engine.get_snapshot().nodes.front().problems,
+                testing::Contains(testing::Field(&ProblemGroup::kind, "disk_rolled_back")));
+  });
+  expect_all_visible();
+  EXPECT_LT(packet_count, 15 * kIdleStationCount);  // A report to each in every second makes it 30 each.
+}
+
 TEST_P(SimulatedPartitionTest, RefusalSurvivesTheDisksOfAllGateways) {
   add_push(100 * kBytesPerSecond);
   scenario.nodes[kSatellite - 1].storage_bytes = 10 * kBytesPerSecond;
