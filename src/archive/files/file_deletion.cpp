@@ -29,6 +29,8 @@ void remove_objects(ObjectStore& store, const std::vector<std::string>& keys) {
   spdlog::info("event=files_deleted count={} first={}", keys.size(), keys.empty() ? "" : keys.front());
 }
 
+bool is_fence(const DeletionRecord& record) { return record.ids.empty(); }
+
 // No backup has these records, because a backup chooses when to apply a deletion of shards.
 std::string format_pending_deletion_key(const std::string& name) { return "shard_deletions/" + name; }
 
@@ -210,19 +212,28 @@ void PublishedFiles::delete_inbox_files(std::span<const TransferStatus> files, D
 std::uint64_t PublishedFiles::append_deletion_record(std::span<const TransferStatus> pushes,
                                                      DeletionKind kind, DeletionRecord& record,
                                                      const BlockingJob& confirm_deletion) const {
+  // The end of the log after a lost race, if no fence has been appended since the claims were listed. That
+  // listing is slow, and gateways that repeated it after each other's records would starve.
+  std::optional<LogPosition> unfenced_end;
   for (bool has_freed_space = false;;) {
     try {
-      const LogPosition end = apply_new_deletions();
+      const std::optional<LogPosition> known_end = std::exchange(unfenced_end, std::nullopt);
+      const LogPosition end = known_end ? *known_end : apply_new_deletions();
       // Another gateway may have deleted the push for which a path was kept.
       if (!record.is_vanished && record.keys.size() < record.ids.size())
         record = create_deletion_record(pushes, kind);
-      require_unpulled_files(pushes);  // After `end` is read: see restore_claims.h.
+      if (!known_end) require_unpulled_files(pushes);  // After `end` is read: see restore_claims.h.
       confirm_deletion();
       // After a lost response, append_record() reads this very record.
       const LogSegment<DeletionRecord> segment = deletions_->append_record(end, record);
-      if (!segment.records.empty() && !segment.is_restarted && segment.records.front().ids == record.ids &&
-          segment.records.front().keys == record.keys)
+      if (segment.records.empty() || segment.is_restarted) continue;
+      if (segment.records.front().ids == record.ids && segment.records.front().keys == record.keys)
         return end.next_index;
+      if (std::ranges::none_of(segment.records, is_fence) &&
+          catalog_.read_position(kAppliedSource) >= end.next_index) {
+        apply_deletions(segment);
+        unfenced_end = segment.end;
+      }
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kStorageExhausted || std::exchange(has_freed_space, true)) throw;
       // A full store accepts no restore either. After a crash here, the files count as vanished.
@@ -248,30 +259,33 @@ void PublishedFiles::delete_unpulled_files(std::vector<TransferStatus>& files, D
   }
 }
 
+void PublishedFiles::apply_deletions(const LogSegment<DeletionRecord>& segment) const {
+  // A restore may have brought files back.
+  CatalogChange change{
+      .clears_deletions = segment.is_restarted,
+      .positions = {{kAppliedSource, segment.end.next_index}, {kEpochSource, segment.end.epoch}}};
+  if (segment.is_restarted) change.positions[kFinishedSource] = 0;
+  for (const DeletionRecord& record : segment.records) {
+    std::ranges::copy(record.ids, std::back_inserter(change.deleted_ids));
+    if (record.is_vanished || record.is_restated || record.keys.size() == record.ids.size())
+      std::ranges::copy(record.ids, std::back_inserter(change.removed_ids));
+    for (const TransferId& id : record.ids) {
+      change.returned_ids.erase(id);
+      change.restated_ids.erase(id);
+      if (record.is_restated) change.restated_ids.insert(id);
+    }
+    change.returned_ids.insert(record.returned_ids.begin(), record.returned_ids.end());
+  }
+  catalog_.apply_change(change);
+}
+
 LogPosition PublishedFiles::apply_new_deletions() const {
   LogPosition position{.next_index = catalog_.read_position(kAppliedSource),
                        .epoch = catalog_.read_position(kEpochSource)};
   for (bool is_at_end = false; !is_at_end;) {
     const LogSegment<DeletionRecord> segment = deletions_->read_records<DeletionRecord>(position);
     is_at_end = segment.is_at_end;
-    if (std::exchange(position, segment.end) == segment.end) continue;
-    // A restore may have brought files back.
-    CatalogChange change{
-        .clears_deletions = segment.is_restarted,
-        .positions = {{kAppliedSource, position.next_index}, {kEpochSource, position.epoch}}};
-    if (segment.is_restarted) change.positions[kFinishedSource] = 0;
-    for (const DeletionRecord& record : segment.records) {
-      std::ranges::copy(record.ids, std::back_inserter(change.deleted_ids));
-      if (record.is_vanished || record.is_restated || record.keys.size() == record.ids.size())
-        std::ranges::copy(record.ids, std::back_inserter(change.removed_ids));
-      for (const TransferId& id : record.ids) {
-        change.returned_ids.erase(id);
-        change.restated_ids.erase(id);
-        if (record.is_restated) change.restated_ids.insert(id);
-      }
-      change.returned_ids.insert(record.returned_ids.begin(), record.returned_ids.end());
-    }
-    catalog_.apply_change(change);
+    if (std::exchange(position, segment.end) != segment.end) apply_deletions(segment);
   }
   return position;
 }

@@ -129,6 +129,7 @@ class PublishedFiles {
   std::optional<TransferStatus> find_group_file(const RestorePath& path) const;
   void read_push_logs(std::span<const TransferStatus> pushes) const;
   void read_deletion_log() const;
+  void apply_deletions(const LogSegment<DeletionRecord>& segment) const;
   // The keys of `pushes` that another undeleted push needs. It reads their logs and the deletions first.
   std::set<std::string> list_needed_keys(std::span<const TransferStatus> pushes) const;
   DeletionRecord create_deletion_record(std::span<const TransferStatus> pushes, DeletionKind kind) const;

@@ -2,7 +2,7 @@
 //
 // A restore creates its claim, appends an empty record to the deletion log, and then checks that the file
 // exists. A deletion reads the end of that log, lists the claims, and then appends at that end. So whichever
-// appends second sees the other.
+// appends second sees the other. A deletion that loses its index to other deletions need not list them again.
 #pragma once
 
 #include "archive/object_store/object_store.h"

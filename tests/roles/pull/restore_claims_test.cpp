@@ -94,6 +94,34 @@ TEST_F(RestoreClaimsTest, PruneSkipsAFileThatIsClaimedAfterItsSelection) {
   EXPECT_FALSE(store->read_record(format_file_key(files.front())));
 }
 
+TEST_F(RestoreClaimsTest, DeletionThatLosesItsIndexListsTheClaimsAgainOnlyAfterAFence) {
+  const auto append_other_deletion = [&](std::uint64_t index) {
+    const DeletionRecord record{.ids = {{4, index}}, .is_finished = true};
+    ASSERT_TRUE(
+        store->create_record(RecordLog(*store, kDeletionLogKey).format_key(index), encode_record(record)));
+  };
+  // A listing removes the damaged claim, so the store shows whether an attempt has listed the claims.
+  const std::string damaged_key = "restores/damaged";
+  std::vector<bool> has_listed_claims;
+  const auto lose_race = [&] {
+    has_listed_claims.push_back(store->create_record(damaged_key, as_bytes("damaged")));
+    if (has_listed_claims.size() < 3) return append_other_deletion(has_listed_claims.size() - 1);
+    append_other_deletion(2);
+    create_restore_claim(*store, claim);
+    restoring.files.fence_deletions();
+    append_other_deletion(4);
+    ASSERT_TRUE(append_ticket());
+  };
+
+  EXPECT_THAT(
+      [&] {
+        deleting.files.delete_files({&file, 1}, DeletionKind::kRemoval, lose_race);
+      },
+      testing::ThrowsMessage<Error>(testing::HasSubstr(to_string(claim.pull_id))));
+  EXPECT_THAT(has_listed_claims, testing::ElementsAre(true, false, false));
+  EXPECT_TRUE(has_file());
+}
+
 TEST_F(RestoreClaimsTest, LoggedOutcomeEndsAClaimThatTheCatalogLacks) {
   RestoreClaim later_claim = claim;
   later_claim.ticket_index.reset();
