@@ -125,8 +125,30 @@ void copy_matches(std::span<const LzMatch> matches, Range source, std::size_t po
     copied.emplace_back(*match).position += position - source.begin;
 }
 
-// `parser` is that of the previous run.
-BaseText decode_base_text(const BaseDescription& base, const RangeReader& read_base,
+// The part of each base's text that the copies read. It includes the end if the next base continues that
+// stream.
+std::array<Range, kMaximumBaseBlockCount> list_used_ranges(const TextDelta& delta) {
+  std::array<Range, kMaximumBaseBlockCount> ranges;
+  ranges.fill({UINT64_MAX, 0});
+  std::array<std::uint64_t, kMaximumBaseBlockCount> source_ends{};
+  for (const TextCopy& copy : delta.copies) {
+    if (copy.base_index >= delta.bases.size())
+      throw Error(ErrorCode::kMalformedData, "a copy has base_index={}", copy.base_index);
+    const std::uint64_t begin = source_ends[copy.base_index] + copy.source_step;
+    Range& range = ranges[copy.base_index];
+    range = {std::min(range.begin, begin),
+             std::max(range.end, source_ends[copy.base_index] = begin + copy.size_bytes)};
+  }
+  for (std::size_t index = 1; index < delta.bases.size(); ++index) {
+    const std::vector<BaseSegment>& segments = delta.bases[index].segments;
+    if (!segments.empty() && segments.front().run && segments.front().run->continues_stream)
+      ranges[index - 1] = {0, UINT64_MAX};
+  }
+  return ranges;
+}
+
+// `parser` is that of the previous run. The text may end with used_range, and have zeros before it.
+BaseText decode_base_text(const BaseDescription& base, Range used_range, const RangeReader& read_base,
                           std::unique_ptr<LzParser>& parser) {
   const Bytes bytes = read_described_bytes(base, read_base);
   Decoder input(bytes);
@@ -134,25 +156,33 @@ BaseText decode_base_text(const BaseDescription& base, const RangeReader& read_b
   Bytes& text = result.text;
   std::size_t item_count = 0;
   for (const auto& [size_bytes, run] : base.segments) {
+    if (text.size() >= used_range.end) break;
     const std::size_t text_bytes = run ? run->text_bytes : size_bytes;
     item_count += 1 + (run ? std::size_t{run->block_count} : 0);
     if (text.size() + text_bytes > kMaximumUnwrappedTextBytes || item_count > kMaximumUnwrappedItemCount)
       throw Error(ErrorCode::kMalformedData, "the base's text at offset {} exceeds the limits of a block",
                   base.offset);
-    ParsedRun parsed;
-    if (run) {
-      if (!run->continues_stream || !parser) parser = resume_parser(*run);
-      parsed = parser->parse_run(input.get_remaining(),
-                                 {.text_bytes = text_bytes + 1, .block_count = run->block_count});
-      if (parsed.decoded_bytes != text_bytes || parsed.run.text.size() != text_bytes)
-        throw Error(ErrorCode::kMalformedData, "a run of the base does not have text_bytes={}", text_bytes);
-    }
+    const ByteView remaining = input.get_remaining();
     const ByteView segment = input.read_raw(size_bytes);
-    if (run && parsed.run.layout.format == LzFormat::kDeflate) {
-      for (LzMatch& match : parsed.run.matches) match.position += text.size();
-      append_elements(result.deflate_matches, std::move(parsed.run.matches));
+    if (!run) {
+      text.insert(text.end(), segment.begin(), segment.end());
+    } else if (text.size() + text_bytes <= used_range.begin) {
+      text.resize(text.size() + text_bytes);
+    } else {
+      if (!run->continues_stream || !parser) parser = resume_parser(*run);
+      const std::size_t limit_bytes = std::min<std::uint64_t>(text_bytes + 1, used_range.end - text.size());
+      ParsedRun parsed =
+          parser->parse_run(remaining, {.text_bytes = limit_bytes, .block_count = run->block_count});
+      const std::size_t parsed_bytes = parsed.run.text.size();
+      if (parsed.decoded_bytes != parsed_bytes || parsed_bytes > text_bytes ||
+          parsed_bytes < std::min(text_bytes, limit_bytes))
+        throw Error(ErrorCode::kMalformedData, "a run of the base does not have text_bytes={}", text_bytes);
+      if (parsed.run.layout.format == LzFormat::kDeflate) {
+        for (LzMatch& match : parsed.run.matches) match.position += text.size();
+        append_elements(result.deflate_matches, std::move(parsed.run.matches));
+      }
+      append_elements(text, std::move(parsed.run.text));
     }
-    append_elements(text, run ? std::move(parsed.run.text) : Bytes(segment.begin(), segment.end()));
   }
   return result;
 }
@@ -234,9 +264,10 @@ DecodedText decode_text_delta(ByteView bytes, const RangeReader& read_base) {
   if (delta.bases.size() > kMaximumBaseBlockCount)
     throw Error(ErrorCode::kMalformedData, "a delta describes {} ranges of its base", delta.bases.size());
   std::array<BaseText, kMaximumBaseBlockCount> base_texts;
+  const auto used_ranges = list_used_ranges(delta);
   std::unique_ptr<LzParser> parser;
   for (std::size_t index = 0; index < delta.bases.size(); ++index)
-    base_texts[index] = decode_base_text(delta.bases[index], read_base, parser);
+    base_texts[index] = decode_base_text(delta.bases[index], used_ranges[index], read_base, parser);
 
   DecodedText result;
   Bytes& text = result.text;
@@ -251,8 +282,6 @@ DecodedText decode_text_delta(ByteView bytes, const RangeReader& read_base) {
   Decoder literals(delta.literals);
   std::array<std::size_t, kMaximumBaseBlockCount> source_ends{};
   for (const TextCopy& copy : delta.copies) {
-    if (copy.base_index >= delta.bases.size())
-      throw Error(ErrorCode::kMalformedData, "a copy has base_index={}", copy.base_index);
     append_text(literals.read_raw(copy.literal_bytes));
     const BaseText& base = base_texts[copy.base_index];
     Decoder source(base.text);
