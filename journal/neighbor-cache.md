@@ -49,6 +49,27 @@ replaced after 30 s of contact without a shared range.
 **The usual scale of the fleet benchmark would do.** At a twentieth of the rates, a ring got 312 of 463 GB a day. Reports and beacons have intervals that are not scaled, and
 took 28% of the 1 Mbit/s uplink in a simulation of the first 50 s. At a fifth they take 5 to 6%, and the same ring gets 396. True rates were not run.
 
+## The ring with 372 GB a day
+
+I suspected its worst passes, which had an efficiency of 0.6 to 0.8 in every run. But the report seems to credit some of their bytes to another pass: in three of four cases, an overlapping one has sent 30 to 40% more than its capacity. The causes are the sample and the scale.
+
+**The sample.** Its four hours are the ring's worst of the day: the plan gives it uplinks for 589 GB a day in them, against 662 over 24 hours, where the other rings have 650 to 661. After failed passes and loss,
+459 remain, so 400 needs 87%. Only whole shards count, and each is 12 GB a day.
+
+| Ring 0, seed 52, one run each | Feedback's share of the uplink | Uplink efficiency | GB a day |
+|---|---|---|---|
+| A fifth of the rates, real processes (the earlier run) | | | 372 |
+| A fifth, simulated | 5.9% | 0.878 | 387 |
+| Half, real processes on a loaded machine | 2.6% | 0.880 | **396** |
+| Half, simulated | 2.6% | 0.900 | 408 |
+
+**The scale.** Reports and beacons do not scale, and each pass lasts 3 s instead of 5 minutes, so its start and its cutoff weigh far more. True rates and a whole day were not run.
+
+## The size of a restore
+
+Over six crosslinks of 1 Gbit/s, 1 GB ran at 862 Mbit/s and 10 GB at 942, one run each. That is 0.9 s plus 8.4 s for each GB, or under 5.7 minutes for 40 GB. The ticket took 2 and 11 s.
+All nodes together needed 4.7 times the checkpoint's size on one machine, which ruled out a larger run.
+
 ## A standby's storage
 
 A standby deleted only after a restore, so it needed room for one more file than it kept. A restore that does not fit now counts as one of the kept files. The last file is never
@@ -62,5 +83,4 @@ pruned since. But a pull's id has the hash of its idempotency key, so that key n
 - Small distinct files get about 0.6 of a relayed uplink, with or without neighbors, because each change of source costs round trips.
 - A follower's own pass stays idle for up to 30 s of contact if the fetcher cannot reach it, and is not used at all while the fetcher makes progress elsewhere. Rings of 48, with their limit of 24 hops, were not measured.
 - The simulator's holders lie about data, but not in their announcements.
-- A shard's delta still decodes slower than the uplink ([shard-unwrapping.md](shard-unwrapping.md)). The time goes into repeating the match search for unchanged text. Taking those matches from
-  the base's own stream would avoid it, but the corrections are coded against the search, so that needs a new payload version.
+- A shard's delta still decodes slower than the uplink ([shard-unwrapping.md](shard-unwrapping.md#decoding-a-delta)).

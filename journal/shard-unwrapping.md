@@ -87,7 +87,40 @@ The old content is collected once the job ends. The cost is that a satellite two
 The delta is copies of at least 96 bytes, and literals for bzip3. The satellite decompresses up to three blocks of its base from the middle of their streams, so here a window must travel.
 It has zeros wherever no match reads it. My first rule used a delta only if it was smaller than the text before bzip3. Those zeros then made it lose on every small block.
 
-A satellite must still repeat the whole compression of a revised file, so four cores decode a gzip delta at only 6 Mbit/s of payload. Decoding then ends after the pass.
+## Decoding a delta
+
+A satellite repeats the whole compression of a revised file, for a payload that is 25 times smaller. Four cores need 5 Mbit/s each to keep up with the uplink. The figures are Mbit/s of payload a core from
+`shard_delta_benchmark`, at `-O2`, on a machine with a load of 60 to 85 on 32 cores. An idle machine was not measured.
+
+The development sample was 33 MB of documentation, which is about one block. Its columns are cumulative, and were not run alternately, so a difference of 20% is noise.
+
+| | Before | Entropy loops; no undo log; deflate's further chains | Hints; indexing in separate loops |
+|---|---|---|---|
+| gzip, level 9 | 1.3 | 1.7 | 3.2 to 3.7 |
+| zstd | 2.1 | 2.9 | 3.3 to 3.6, which neither change affects |
+| Parquet, snappy; zstd | 4.3 to 5.1; 3.5 | 5.3; 5.9 | |
+
+The other sample, 41 MB of a dictionary, has two blocks. Old and new ran side by side, three times.
+
+| | Before | After |
+|---|---|---|
+| gzip, level 9 | 0.88 to 0.94 | 2.19 to 2.26; without hints 1.27 to 1.34 |
+| gzip, level 6 | 1.30 to 1.43 | 2.15 to 2.62 |
+| zstd | 1.82 to 2.28 | 2.97 to 3.18 |
+| Parquet, snappy | 2.93 to 3.34 | 4.09 to 4.30 |
+| Parquet, zstd | 2.93 to 3.25 | 4.00 to 4.37 |
+
+**The target is missed.** The payloads' sizes are unchanged within 0.1%, and encoding is no slower.
+
+- **Further chains.** Two thirds of gzip's time went into the writer's hash chain of 3 bytes. Chains of 6 and 4 bytes find the same match, and a rank for each position tells in one subtraction
+  whether the writer's step limit reaches it. No prediction changed. I expected a factor of four, and got 1.3 for the whole decoding: indexing three chains in one loop took 14 ns a byte.
+- **Hints.** Where a copy includes a match's whole window, the base's own match replaces the search. With documents of 4 kB that is about two thirds of the text. Hints within 32 KiB of a change were rejected by
+  estimate: their corrections would cost more than the changed document. zstd's window of 2 MiB always has a change, so it gets none.
+- **Only the copied part of the base** is decompressed. One run showed 30% for zstd and nothing certain for the others. A stream's beginning cannot be skipped.
+- **Prefetching zstd's two candidates** gained nothing that three runs could show.
+
+What stands in the way, by the profile of the development sample: for gzip, the remaining search and its indexing take 50%, and bzip3 13%. For zstd, the search takes a third, half of it in cache misses on the window, and bzip3 20%.
+Snappy spends a third in bzip3. A delta still arrives several times sooner than the whole shard would, but its decoding can end after the pass.
 
 ## Large shards
 
