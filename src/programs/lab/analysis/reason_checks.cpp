@@ -133,7 +133,17 @@ class ReasonChecker {
     });
   }
 
-  // Whether a planned crosslink of `node` did not work throughout the last seconds before `time`.
+  Duration read_node_clock(NodeId node, Duration time) const {
+    Duration offset{};
+    for (const ScenarioEvent& event : run_.scenario.events) {
+      if (event.action == EventAction::kClockSkew && event.target == node && event.time <= time)
+        offset = event.clock_offset;
+    }
+    return time + offset;
+  }
+
+  // Whether a crosslink that is planned by the clock of `node` did not work throughout the last seconds
+  // before `time`.
   bool has_dead_crosslink(NodeId node, Duration time) const {
     const Duration start = time - 3s;
     return std::ranges::any_of(run_.scenario.crosslink_plan, [&](const ScenarioCrosslink& planned) {
@@ -141,8 +151,12 @@ class ReasonChecker {
         return std::minmax(actual.node, actual.peer) == std::minmax(planned.node, planned.peer) &&
                actual.rate > BitRate{} && actual.start <= start && time <= actual.end;
       };
-      return (planned.node == node || planned.peer == node) && planned.start <= time &&
-             start <= planned.end && std::ranges::none_of(run_.scenario.crosslinks, is_working);
+      const auto is_planned = [&](Duration true_time) {
+        const Duration node_time = read_node_clock(node, true_time);
+        return planned.start <= node_time && node_time <= planned.end;
+      };
+      return (planned.node == node || planned.peer == node) && (is_planned(start) || is_planned(time)) &&
+             std::ranges::none_of(run_.scenario.crosslinks, is_working);
     });
   }
 
