@@ -101,6 +101,9 @@ class PublisherClient {
   // `id` is the first pending transfer of its stream, and what it waits for has changed.
   virtual void handle_obstacle(NodeId /*orbital_node*/, const TransferId& /*id*/,
                                const Obstacle& /*obstacle*/) {}
+  // `id` begins a later chain of a stream whose first pending transfer has changed, so it may wait for
+  // another.
+  virtual void handle_predecessor_change(const TransferId& /*id*/) {}
 };
 
 // A push that a successor or a survey names, and whose manifest has not arrived.

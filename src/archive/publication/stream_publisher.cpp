@@ -233,6 +233,12 @@ void StreamPublisher::report_obstacle() {
   const auto current =
       first ? std::pair(first->id, order_.find_obstacle(first->id)) : decltype(reported_obstacle_)();
   const auto previous = std::exchange(reported_obstacle_, current);
+  if (previous.first != current.first) {
+    for (const TransferId& id : order_.list_chain_heads()) {
+      if (id != current.first)
+        context_.defer_callback([&client = context_.client, id] { client.handle_predecessor_change(id); });
+    }
+  }
   if (previous == current || (previous.second == Obstacle{} && current.second == Obstacle{})) return;
   if (previous.second.id) context_.blocked_streams.erase(*previous.second.id);
   if (current.second.id) context_.blocked_streams[*current.second.id] = this;

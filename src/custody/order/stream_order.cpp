@@ -147,6 +147,13 @@ std::vector<ChainEnd> StreamOrder::list_chain_ends() const {
   return ends;
 }
 
+std::vector<TransferId> StreamOrder::list_chain_heads() const {
+  std::vector<TransferId> ids;
+  ids.reserve(pending_chains_.size());
+  for (const auto& [chain, pushes] : pending_chains_) ids.push_back(pushes.begin()->second);
+  return ids;
+}
+
 std::vector<const StreamOrder::RankedIds*> StreamOrder::list_linked_chains() const {
   std::map<std::uint64_t, const RankedIds*> chains_by_ordinal;
   for (const auto& [chain, pushes] : pending_chains_) {

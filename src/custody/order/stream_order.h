@@ -40,7 +40,8 @@ class StreamOrder {
   bool is_before(const TransferId& id, const TransferId& later_id) const;  // False if that is not yet known.
   // The last linked chain whose base is behind what the cursor or the pending pushes show.
   std::optional<ChainId> find_chain_after_loss() const;
-  std::vector<ChainEnd> list_chain_ends() const;  // The last pending push of each chain.
+  std::vector<ChainEnd> list_chain_ends() const;     // The last pending push of each chain.
+  std::vector<TransferId> list_chain_heads() const;  // The first.
 
  private:
   using RankedIds = std::set<std::pair<std::uint64_t, TransferId>>;

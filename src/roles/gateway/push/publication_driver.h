@@ -91,6 +91,7 @@ class PublicationDriver final : private PublisherClient {
   void cancel_survey(NodeId orbital_node) override { survey_.cancel_survey(orbital_node); }
   void handle_chain_decisions(NodeId orbital_node) override;
   void handle_obstacle(NodeId orbital_node, const TransferId& id, const Obstacle& obstacle) override;
+  void handle_predecessor_change(const TransferId& id) override { statuses_.schedule_update(id); }
 
   void review_entry(CustodyEntry& entry);
   NodePublisher* find_publisher(NodeId orbital_node, const std::string& log_key) const;
