@@ -26,7 +26,14 @@ std::optional<std::string> find_wrong_selection(const SimulationContext& context
   SimulatedFileSystem& store_disk = gateway.get_store_disk();
   const FaultIndex faults = context.index_faults();
   const PublishedFiles files(gateway.get_engine().get_catalog(), gateway.find_archive()->get_object_store());
-  const std::vector<GroupStep> steps = files.select_group_steps(kScenarioGroup, {});
+  const bool has_lost_records =
+      faults.find_fault(kObjectStore, {FaultType::kDiskLoss, FaultType::kRecordLoss});
+  std::vector<GroupStep> steps;
+  try {
+    steps = files.select_group_steps(kScenarioGroup, {});
+  } catch (const Error& error) {
+    return has_lost_records ? std::nullopt : std::optional<std::string>(error.what());
+  }
   if (const auto error = steps.empty() ? std::nullopt : explain_unusable_steps(steps)) {
     const auto is_lost = [&](const TransferStatus& member) {
       return faults.find_file_loss(kObjectStore, parse_transfer_name(member.name).value(),
@@ -40,8 +47,7 @@ std::optional<std::string> find_wrong_selection(const SimulationContext& context
     return fmt::format("step {} lacks an intact rank", *number);
   // A file that has lost its record, or that a restore has returned after its deletion, is no member.
   if (const std::optional<std::uint64_t> expected_number = find_newest_stored_step(context, store_disk);
-      number < expected_number &&
-      !faults.find_fault(kObjectStore, {FaultType::kDiskLoss, FaultType::kRecordLoss}))
+      number < expected_number && !has_lost_records)
     return fmt::format("it omits the complete step {}", *expected_number);
   return std::nullopt;
 }
