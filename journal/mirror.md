@@ -76,6 +76,7 @@ docs/benchmarks.md has the table, from one run at a load average of 120 on 32 co
 | A false `newest_file_vanished` (seed 99000068) | The gateway's disk was full, so only its memory had the amendment, and the check read the database. | It reads the memory too, and pauses until the catalog is compared with a new epoch. |
 | `rm` of an unmirrored push made it `abandoned` on the gateway and `visible` in orbit | It was deleted as a lost file. | `rm` refuses it like any queued push. After `abandon` the satellite still shows `visible` until the gateway's next query. Sending `abandoned` at once could disagree for good with a concurrent publication. |
 | A deleted file stayed in the next mirror | It was published again during its deletion, and then removed without a record. | That removal appends a record with the key. |
+| A former primary's `rm` failed, but deleted the file in the promoted store | A job skipped its first read of the role for a second after the last one. | Deletions always read it first. |
 | `rm` hung on a gateway that was not the owner | Only the owner copies a log, so only it saw the error. | A failing gateway says so each second, and the waiting one then tries the copy itself. Trying after a timeout would send every large file twice. A failure record in the primary fails when that is full too. |
 | No deletion freed a full mirror | Deletions wait for the pushes that lack the space. | On `kStorageExhausted` the deleted files go before their records. Their successors are unreleased, so they keep their other copies. |
 

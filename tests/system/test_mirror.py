@@ -145,9 +145,10 @@ def test_former_primary_confirms_and_releases_nothing(cluster):
     first_file = cluster.publish_file("first")
     cluster.configure_stores(cluster.mirror)
     cluster.run_tool("archive", "promote")  # The archive nodes still run on the former primary.
+    cluster.run_command("archive-2", "rm", first_file["id"], expected_status=1)
+    assert cluster.mirror.list_file_names() == ["first"]
     transfer = cluster.submit_file("second")
     cluster.put_shard("refused", b"1", expected_status=1)
-    cluster.run_command("archive-2", "rm", first_file["id"], expected_status=1)
     for name in GATEWAYS:
         wait_until(lambda name=name: "promoted" in cluster.run_command(name, "status").stdout)
     assert cluster.get_status(transfer, "sat-01")["state"] != "visible"

@@ -19,6 +19,7 @@ std::uint64_t StoreMirror::copy_deletions(LogState& log, std::uint64_t first_ind
            mirror_.read_record(RecordLog(mirror_, log_key).format_key(end_index - 1));
   });
   if (!log.awaited_ends.empty()) return 0;
+  check_state();  // A former primary must not delete from a store that was just promoted.
   std::uint64_t count = 0;
   for (const auto& [key, bytes] : records) {
     if (first_index + count == log.awaiting_end_index) break;
