@@ -76,7 +76,10 @@ void OrbitalRole::handle_entry_events(CustodyEntry& entry, const EntryEvents& ev
     return events.intersects(triggers) && agent_.ledger.find_entry(id) == address;
   };
   if (is_due({kClaimChanged, kSendAborted, kAuditDue})) bypass_.count_bytes(entry);
-  if (is_due(kSendEvents)) downlink_.offer_entry(entry);
+  if (is_due(kSendEvents)) {
+    if (entry.direction == Direction::kPush) pass_claimant_.handle_sendable_push();
+    downlink_.offer_entry(entry);
+  }
   if (is_due(kHoldingEvents)) pull_planner_.handle_holding_change(entry);
 }
 

@@ -21,6 +21,11 @@ void PassClaimant::schedule_update() {
   if (agent_.context.cluster.has_crosslinks()) update_timer_.arm_after(0s);
 }
 
+// A new push can be sent only after its commit, which follows schedule_update().
+void PassClaimant::handle_sendable_push() {
+  if (!demand_.downlink) schedule_update();
+}
+
 // A transfer waits for its predecessors, so the claim has the most urgent values among `entries`.
 std::optional<PassClaim> PassClaimant::compute_claim(const std::vector<const CustodyEntry*>& entries,
                                                      WallTime now) {

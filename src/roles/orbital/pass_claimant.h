@@ -12,6 +12,7 @@ class PassClaimant {
   PassClaimant(CustodyAgent& agent, const DownlinkSelector& downlink, const PullPlanner& pulls);
 
   void schedule_update();  // After a new transfer.
+  void handle_sendable_push();
 
  private:
   std::map<NodeId, Duration> estimate_drain_durations() const;  // By station.

@@ -28,6 +28,8 @@ struct PathEstimate {
   BitRate peer_send_rate;                          // As planned or announced; 0 if it is unknown.
   Duration minimum_round_trip_time{};
   bool is_peer_blind = false;  // Its last packet was sent blind.
+  bool is_shared = false;      // The bottleneck can be granted to other contacts.
+  bool has_share = true;       // False while it is.
   // For the bundles that have no outcome: what the peer has announced, and the most that this node has.
   std::uint64_t send_window_bytes = kDefaultWindowBytes;
   std::uint64_t receive_window_bytes = kDefaultWindowBytes;

@@ -221,6 +221,22 @@ TEST_P(CompactCrosslinkTest, SourcesFillAPassThatIsOffItsPlannedRate) {
   }
 }
 
+TEST_P(CompactCrosslinkTest, OverflowOfASlowPassDoesNotFillItWithRepairSymbols) {
+  const std::vector<NodeId> chain = add_chain(4, /*mbps=*/50);
+  add_pass(kStation, 1s, 30s);
+  scenario.plan[0].downlink = BitRate::from_mbps(32);
+  scenario.contacts[0].loss_fraction = 0.04;
+  for (int index = 0; index < 10; ++index) add_transfer(chain[1 + index % 4], 1s, 10ms * index);
+  EXPECT_GT(*expect_all_visible().downlink.get_efficiency(), 0.84);
+}
+
+TEST_P(CompactCrosslinkTest, NewPushClaimsARelayedPassAtOnce) {
+  const NodeId source = add_chain(1).back();
+  add_pass(kStation, 1s, 8s);
+  add_transfer(source, 100ms, 5s);
+  EXPECT_LT(get_visible_time(run_fleet(), 0) - 5s, 250ms);
+}
+
 TEST_P(CompactCrosslinkTest, FastCrosslinksMakeUpForTheirLoss) {
   add_transfer(add_chain(6).back(), 40s);
   for (ScenarioCrosslink& crosslink : scenario.crosslinks) crosslink.loss_fraction = 0.05;

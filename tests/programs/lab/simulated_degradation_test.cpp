@@ -174,7 +174,9 @@ TEST_P(SimulatedDegradationTest, ArchiveOutageCausesNoResendAroundAnUnconfigured
   };
   scenario.duration = kRunDuration;
   scenario.events = {{3s, EventAction::kKill, kArchive, 20s}};
-  EXPECT_EQ(expect_all_visible().downlink.repair_bytes, 0);
+  const auto [first_seed, last_seed] = get_seed_range(1);
+  for (scenario.seed = first_seed; scenario.seed <= last_seed; ++scenario.seed)
+    EXPECT_EQ(expect_all_visible().downlink.repair_bytes, 0) << "seed=" << scenario.seed;
 }
 
 TEST_P(SimulatedDegradationTest, IdleLinkResendsNothingAroundAnUnconfiguredThinBackhaul) {

@@ -9,6 +9,7 @@ namespace obt {
 namespace {
 
 constexpr Duration kFragmentDuration = 50ms;
+constexpr Duration kSharedFragmentDuration = 25ms;
 constexpr std::uint64_t kEfficientFragmentBytes = 256 * kKibibyte;
 constexpr int kFragmentsPerRemainingDuration = 250;
 
@@ -98,6 +99,8 @@ std::uint64_t compute_compact_fragment_bytes(MonotonicTime now, const PathEstima
   // An urgent file waits for the fragment in progress. A push can wait longer, because it needs no request.
   std::uint64_t size = compute_capacity_bytes(path.send_rate, kFragmentDuration);
   if (is_downlink) size = std::clamp(kEfficientFragmentBytes, size, 2 * size);
+  // A contact that loses its share still sends the fragments that it has taken.
+  if (path.is_shared) size = std::min(size, compute_capacity_bytes(path.send_rate, kSharedFragmentDuration));
   const Duration longest_duration = path.get_remaining_duration(now) / kFragmentsPerRemainingDuration;
   size = std::min(
       size, std::max(kEfficientFragmentBytes, compute_capacity_bytes(path.send_rate, longest_duration)));

@@ -15,6 +15,9 @@ constexpr double kBlindMargin = 2.2;
 constexpr double kContactEndMargin = 1.5;
 constexpr double kShortReportMargin = 1.5;
 constexpr double kBacklogEndMargin = 3.5;
+constexpr double kUngrantedMargin = 1;
+constexpr double kMaximumSharedLossFraction =
+    0.12;                             // More is mostly overflow, which repair symbols increase.
 constexpr Duration kIdleDelay = 5ms;  // A shorter gap between bundles is not the end of the data.
 // Blind bundles stay this long, so that they continue by selective repeat if the station turns out to answer.
 constexpr Duration kBlindRetentionDuration = 150ms;
@@ -140,18 +143,24 @@ void SymbolSender::encode_due_group(MonotonicTime now, const CodingPolicy& polic
                         policy.shortens_reports ? packet_numbers : Range{});
 }
 
-// With nothing else to send, repair symbols are free and save the round trips of the last retransmissions.
+// On a shared bottleneck, repair symbols displace the data of other contacts.
+RepairStrength SymbolSender::select_idle_strength() const {
+  const double margin = path_.has_share ? kBacklogEndMargin : kUngrantedMargin;
+  if (!path_.has_feedback) return {std::max(path_.loss_fraction, kMinimumBlindLossFraction), margin};
+  return {std::min(path_.loss_fraction, path_.is_shared ? kMaximumSharedLossFraction : 1), margin};
+}
+
+// With nothing else to send, repair symbols save the round trips of the last retransmissions.
 std::size_t SymbolSender::write_idle_repair(MonotonicTime now, MutableByteView segment) {
-  const double loss_fraction =
-      std::max(path_.loss_fraction, path_.has_feedback ? 0 : kMinimumBlindLossFraction);
-  if (!uses_erasure_coding_ || loss_fraction < kNegligibleLossFraction) return 0;
+  const RepairStrength strength = select_idle_strength();
+  if (!uses_erasure_coding_ || strength.loss_fraction < kNegligibleLossFraction) return 0;
   if (path_.has_feedback && path_.send_rate > kMaximumOptionalCodingRate) return 0;
   if (now < new_symbol_time_ + kIdleDelay) {
     repairs_.discard_segments();
     poll_time_ = new_symbol_time_ + kIdleDelay;
     return 0;
   }
-  encode_due_group(now, {{loss_fraction, kBacklogEndMargin}, kInterleavedBlockCount, 0s});
+  encode_due_group(now, {strength, kInterleavedBlockCount, 0s});
   if (!path_.has_feedback && !transmissions_.empty()) poll_time_ = now + kBlindRetentionDuration / 4;
   return repairs_.write_segment(segment);
 }

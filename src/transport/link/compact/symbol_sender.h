@@ -46,6 +46,7 @@ class SymbolSender {
   std::optional<CodingPolicy> update_continuous_coding(MonotonicTime now);
   bool is_backlog_ending(Duration repair_delay) const;
   void encode_due_group(MonotonicTime now, const CodingPolicy& policy);
+  RepairStrength select_idle_strength() const;
   std::size_t write_idle_repair(MonotonicTime now, MutableByteView segment);
   void queue_retransmission(std::uint64_t index, std::uint64_t lost_run_length);
   void abandon_old_blind_bundles(MonotonicTime now);

@@ -28,7 +28,7 @@ constexpr double kRateLimitPerShare = 1.08;  // The excess keeps a queue at the 
 constexpr double kRateFloorPerShare = 0.98;
 constexpr double kFloorlessQueueRatio = 1.8;  // Of the target.
 // Without a share, for the last packets and repairs.
-constexpr double kUnsharedLimitPerExpectedRate = 0.25;
+constexpr double kUnsharedLimitPerExpectedRate = 0.8;
 constexpr double kUnsharedFloorPerExpectedRate = 0.04;
 constexpr double kCongestedLossFraction = 0.3;
 constexpr double kPlausibleCapacityPerShare = 0.8;
@@ -159,6 +159,12 @@ double RateController::get_rate_floor() const {
     return (is_congested ? kUnsharedFloorPerExpectedRate : kUnsharedLimitPerExpectedRate) * expected_rate_;
   }
   return is_share_plausible_ && !has_long_queue ? kRateFloorPerShare * share_ : 0;
+}
+
+// A contact without a share may have started behind a full queue, and then sees the overflow only as loss.
+double RateController::get_rate_limit() const {
+  const bool is_overflowing = has_zero_share_ && sustained_.loss_fraction > kCongestedLossFraction;
+  return is_overflowing ? clamp_rate(rate_limit_ * (1 - sustained_.loss_fraction)) : rate_limit_;
 }
 
 // A contact that starts behind the full queue of another takes that delay for the path's. It then sees only

@@ -23,7 +23,9 @@ class RateController {
   RateController(const RateController&) = delete;
   RateController& operator=(const RateController&) = delete;
 
-  BitRate get_rate() const { return to_bit_rate(std::min(std::max(rate_, get_rate_floor()), rate_limit_)); }
+  BitRate get_rate() const {
+    return to_bit_rate(std::min(std::max(rate_, get_rate_floor()), get_rate_limit()));
+  }
   BitRate get_capacity() const { return to_bit_rate(capacity_); }
   PacingPolicy get_pacing_policy() const;
   MonotonicTime get_step_time() const { return step_time_; }
@@ -53,6 +55,7 @@ class RateController {
     return is_space_link() ? std::max(expected_rate_, peak_delivery_rate_) : peak_delivery_rate_;
   }
   double get_rate_floor() const;
+  double get_rate_limit() const;
   void update_batch_interval();
   bool update_measurements(const PathSample& sample);  // Returns whether they are new.
   void discard_measurements(MonotonicTime now);

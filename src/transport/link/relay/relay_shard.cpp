@@ -110,7 +110,7 @@ class ForwardingShard final : public RelayShard, ShardClient, NeighborLinks {
       return stations_.handle_datagrams(relayed.circuit.station, relayed.bytes, relayed.bytes.size());
     if (receiver != relayed.circuit.station)
       return neighbors_.find_or_create_link(receiver)->send_relayed_segment(header, relayed.bytes);
-    std::ranges::copy(relayed.bytes, downlink_batch_.get_next_datagram().begin());
+    std::copy_n(relayed.bytes.data(), relayed.bytes.size(), downlink_batch_.get_next_datagram().data());
     downlink_batch_.commit_datagram(receiver, relayed.bytes.size());
   }
 

@@ -27,6 +27,10 @@ constexpr double kLowestCapacityDecay = 0.5;
 constexpr double kLowestPeakRateDecay = 0.1;
 constexpr double kFullQueueDecay = 0.8;
 
+constexpr double kOverflowDecay = 0.6;  // In one period.
+constexpr double kMinimumOverflowPackets = 8;
+constexpr double kOverflowAcceptedFraction = 0.6;
+
 constexpr double kLossAveragingPackets = 5000;
 constexpr double kAssumedLossFreePackets = 150;
 constexpr double kLowestDeliveredFraction = 0.5;
@@ -85,6 +89,7 @@ void SharedLink::update_loss(const LinkObservation& previous) {
 void SharedLink::end_period(Duration duration) {
   const double mbps = compute_mbps(std::exchange(period_bytes_, 0), duration);
   const Duration minimum_delay = std::exchange(minimum_delay_, Duration::max());
+  record_overflow(mbps);
   if (minimum_delay != Duration::max()) {
     const bool is_unused = !is_booked() && std::max(mbps, previous_mbps_) < kUnusedFraction * capacity_mbps_;
     base_delay_ = is_unused ? minimum_delay
@@ -99,6 +104,31 @@ void SharedLink::end_period(Duration duration) {
   }
   first_observation_ = observation_;
   previous_mbps_ = mbps;
+}
+
+// A pass's contact sends few packets in one period, so their loss is averaged over several.
+void SharedLink::record_overflow(double mbps) {
+  const bool has_full_queue =
+      observation_.delay && first_observation_.delay && *observation_.delay - base_delay_ > kLongQueueDelay;
+  const double decay = has_full_queue ? kOverflowDecay : 0;
+  const double sent_count =
+      has_full_queue ? subtract_counts(observation_.packets.sent, first_observation_.packets.sent) : 0;
+  const double received_count =
+      has_full_queue ? subtract_counts(observation_.packets.received, first_observation_.packets.received)
+                     : 0;
+  overflow_.sent_count = decay * overflow_.sent_count + sent_count;
+  overflow_.received_count = decay * overflow_.received_count + received_count;
+  overflow_.mbps = overflow_.period_count > 0 ? std::lerp(mbps, overflow_.mbps, decay) : mbps;
+  overflow_.period_count = has_full_queue ? overflow_.period_count + 1 : 0;
+}
+
+// nullopt unless the loss exceeds what chance explains.
+std::optional<double> SharedLink::estimate_overflowing_service_mbps() const {
+  const double accepted_fraction = (overflow_.received_count + 1) / (overflow_.sent_count + 1);
+  if (observation_.counts_all_packets || overflow_.sent_count < kMinimumOverflowPackets ||
+      accepted_fraction > kOverflowAcceptedFraction)
+    return std::nullopt;
+  return overflow_.mbps * accepted_fraction / get_delivered_fraction();
 }
 
 // The part of `mbps` that neither lengthened the queue nor overflowed it.
@@ -118,8 +148,11 @@ void SharedLink::update_peak_rate(double mbps, Duration duration, bool has_long_
   const bool is_loaded = mbps > (observation_.planned_rate ? kLoadedFraction * peak_mbps_ : 0);
   long_queue_period_count_ = has_long_queue ? long_queue_period_count_ + 1 : 0;
   const bool is_below_plan = peak_mbps_ < planned_mbps_;
-  if (!has_queue_ && std::min({mbps, service_mbps, is_below_plan ? mbps : previous_mbps_}) >
-                         kExcessTrafficRatio * peak_mbps_) {
+  if (const std::optional<double> overflowing_mbps = estimate_overflowing_service_mbps();
+      overflowing_mbps && is_loaded) {
+    peak_mbps_ = std::min(peak_mbps_, std::max(*overflowing_mbps, kLowestPeakRateDecay * planned_mbps_));
+  } else if (!has_queue_ && std::min({mbps, service_mbps, is_below_plan ? mbps : previous_mbps_}) >
+                                kExcessTrafficRatio * peak_mbps_) {
     capacity_mbps_ = peak_mbps_ =
         std::min(kCapacityGrowth * mbps, is_below_plan ? planned_mbps_ : kUnlimitedShare.to_mbps());
   } else if (!has_long_queue || !is_loaded) {

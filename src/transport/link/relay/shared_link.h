@@ -42,7 +42,17 @@ class SharedLink {
     MonotonicTime end_time;
   };
 
+  // Averages over the successive periods that ended with a long queue.
+  struct Overflow {
+    int period_count = 0;
+    double sent_count = 0;
+    double received_count = 0;
+    double mbps = 0;
+  };
+
   void update_loss(const LinkObservation& previous);
+  void record_overflow(double mbps);
+  std::optional<double> estimate_overflowing_service_mbps() const;
   double estimate_service_mbps(double mbps, Duration duration) const;
   void update_peak_rate(double mbps, Duration duration, bool has_long_queue);
   void update_capacity(double mbps);
@@ -61,6 +71,7 @@ class SharedLink {
   int queue_period_count_ = 0;  // In succession, as is the next.
   int long_queue_period_count_ = 0;
   double previous_mbps_ = 0;  // The traffic of the last period.
+  Overflow overflow_;
   // Of the current period.
   LinkObservation first_observation_;
   Duration minimum_delay_ = Duration::max();

@@ -43,6 +43,7 @@ Connection::Connection(const ShardEnvironment& environment, LinkClient& client,
       mtu_(options.assumed_mtu - options.header_bytes, options.header_bytes, options.maximum_mtu),
       schedule_(options.kind, loop_.get_time()),
       bundles_(status.peer, client, environment.loop, path_) {
+  path_.is_shared = options.is_shared;
   set_expectation(loop_.get_time(), expectation);
 
   if (options.protocol != LinkProtocol::kCompact) {
@@ -72,6 +73,11 @@ void Connection::set_expectation(MonotonicTime now, const PathExpectation& expec
   if (expectation.window) path_.planned_end_time = now + (expectation.window->end - loop_.get_wall_time());
   if (has_rate_changed) rate_controller_.set_expected_rate(now, expectation.send_rate);
   update_path_estimate();
+}
+
+void Connection::set_share(MonotonicTime now, std::optional<BitRate> share) {
+  path_.has_share = share != BitRate{};
+  rate_controller_.set_share(now, share);
 }
 
 bool Connection::repeats_control_messages() const {
@@ -332,7 +338,8 @@ void Connection::send_relayed_segment(MonotonicTime now, ByteView header, ByteVi
   const MutableByteView content = session_.get_content_buffer();
   const std::size_t content_size = header.size() + datagram.size();
   if (is_muted_ || content_size > content.size()) return;
-  std::ranges::copy(datagram, std::ranges::copy(header, content.begin()).out);
+  // g++ 12 compiles std::ranges::copy to a byte loop.
+  std::copy_n(datagram.data(), datagram.size(), std::copy_n(header.data(), header.size(), content.data()));
   const std::size_t packet_bytes =
       session_.send_packet(PacketKind::kSegment, content_size) + options_.header_bytes;
   status_.sent_bytes += packet_bytes;

@@ -49,7 +49,7 @@ class Connection {
   void set_muted(bool is_muted) { is_muted_ = is_muted; }
   void set_send_window(std::uint64_t size_bytes) { path_.send_window_bytes = size_bytes; }
   void set_receive_window(std::uint64_t size_bytes) { path_.receive_window_bytes = size_bytes; }
-  void set_share(MonotonicTime now, std::optional<BitRate> share) { rate_controller_.set_share(now, share); }
+  void set_share(MonotonicTime now, std::optional<BitRate> share);
   void restore_expected_rate(MonotonicTime now) { rate_controller_.restore_expected_rate(now); }
   const std::optional<PathSample>& get_latest_sample() const { return latest_sample_; }
   void request_measurement(MonotonicTime now) { schedule_.schedule_measurement(now); }
