@@ -2,7 +2,7 @@
 """Prints the rate of each stage of a transfer, as a ratio to a hardware limit that the same run measures.
 
 It needs 12 cores, the target synthetic_checkpoint, and 5 times --gigabytes in both directories. The case `s3`
-needs minio and rclone, and `fast_link` 22 cores.
+needs minio and rclone, and `fast_link` and `link_10_cores` need 22 cores.
 Each figure is of one run. The exit status is 1 if a target is missed.
 """
 
@@ -42,6 +42,7 @@ class LinkCase:
     orbital_core_count: int = 5
     station_core_count: int = 6
     emulator_core_count: int = 1
+    reference_mbps: int = 0  # Without an emulator, it replaces the rate of one UDP flow.
 
 
 class EndBenchmark:
@@ -120,6 +121,8 @@ class EndBenchmark:
                 emulator_cores = CORES[station_end : station_end + case.emulator_core_count]
                 fleet.start_emulator(emulator_cores, case.mbps, case.loss_percent, case.delay_ms)
                 limit = ("the link's capacity", case.mbps * (100 - case.loss_percent) / 8e5)
+            elif case.reference_mbps:
+                limit = (f"{case.reference_mbps} Mbit/s", case.reference_mbps / 8e3)
             else:
                 limit = ("one UDP GSO/GRO flow", hardware_limits.measure_udp_rate())
             fleet.write_configuration("compression = false\n")
@@ -230,6 +233,10 @@ CASES = {
     "push": partial(EndBenchmark.measure_push, core_count=4),
     "push_12_cores": partial(EndBenchmark.measure_push, core_count=12),
     "link": partial(EndBenchmark.measure_link, case=LinkCase(0.55)),
+    "link_10_cores": partial(
+        EndBenchmark.measure_link,
+        case=LinkCase(1, orbital_core_count=10, station_core_count=10, reference_mbps=25_000),
+    ),
     "slow_link": partial(EndBenchmark.measure_link, case=LinkCase(0.96, mbps=1200, loss_percent=5)),
     "lossy_link": partial(EndBenchmark.measure_link, case=LinkCase(0.94, mbps=10_000, loss_percent=5)),
     "fast_link": partial(
@@ -254,7 +261,10 @@ CASES = {
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
-        "--cases", nargs="+", choices=CASES, default=[name for name in CASES if name != "fast_link"]
+        "--cases",
+        nargs="+",
+        choices=CASES,
+        default=[name for name in CASES if name not in ("fast_link", "link_10_cores")],
     )
     parser.add_argument("--gigabytes", type=float, default=2, help="of the checkpoint")
     parser.add_argument("--station-on-disk", action="store_true", help="in the link cases, instead of tmpfs")

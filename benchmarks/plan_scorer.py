@@ -6,6 +6,7 @@ import dataclasses
 import datetime
 import heapq
 import itertools
+import math
 import random
 import statistics
 from pathlib import Path
@@ -144,7 +145,7 @@ def compute_safe_age(histories: list[list[tuple[float, float]]]) -> float:
         for (time, visible), (_, replaced) in itertools.pairwise(history):
             age_integral += (replaced - visible) * ((replaced + visible) / 2 - time)
             total_seconds += replaced - visible
-    return age_integral / total_seconds
+    return age_integral / total_seconds if total_seconds else math.nan
 
 
 def score_plan(

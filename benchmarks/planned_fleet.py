@@ -114,11 +114,10 @@ def write_scenario(
     nodes = [format_node(name, "orbital") for name in sorted({contact.node for contact in plan})]
     nodes += [format_node(name, "station") for name in sorted({contact.station for contact in plan})]
     nodes += [format_node(f"archive-{index + 1}", "archive") for index in range(GATEWAY_COUNT)]
-    delay_s, period_s = (
-        (PULL_LEAD_TIME_S, PULL_LEAD_TIME_S + scale.push_period_s) if corpus else (0, scale.run_period_s)
-    )
+    delay_s, drain_s = (PULL_LEAD_TIME_S, 0.0) if corpus else (0, scale.drain_period_s)
+    period_s = delay_s + max(scale.push_period_s, pushes[-1][0] + 1)
     settings = [f'name = "{directory.name}"', f"seed = {seed}", f"duration_s = {period_s / scale.time}"]
-    write_lines(directory / "scenario.toml", [*settings, "drain_s = 2", *nodes])
+    write_lines(directory / "scenario.toml", [*settings, f"drain_s = {2 + drain_s / scale.time}", *nodes])
     planned_rows = [
         row for contact in plan for row in format_rows(scale, contact, contact.start, contact.end)
     ]
