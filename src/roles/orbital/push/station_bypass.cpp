@@ -41,7 +41,9 @@ void StationBypass::handle_peer_status(NodeId station, const PeerStatus& status)
 }
 
 void StationBypass::handle_contact_change(NodeId station, ContactState state) {
-  if (state == ContactState::kOpen) end_bypass(custodians_[station]);
+  if (state != ContactState::kOpen) return;
+  custodians_[station].signal_version = 0;  // The station may have restarted.
+  end_bypass(custodians_[station]);
 }
 
 void StationBypass::handle_release(const CustodyEntry& entry) {
@@ -88,6 +90,9 @@ bool StationBypass::is_cut_off(NodeId station, Duration ground_silence) const {
 
 void StationBypass::handle_station_signal(NodeId station, const CustodySignal& signal) {
   Custodian& state = custodians_[station];
+  // A posted signal can be from an outage that has ended. A reply is current, also after a restart.
+  if (signal.query_nonce == 0 && signal.version < state.signal_version) return;
+  state.signal_version = signal.version;
   state.query_time.reset();
   state.forwarding_time = context_.get_time() + clamp_delay(signal.forwarding_delay);
   state.nominal_deadline = context_.get_time() + kMaximumNominalSlowdown * clamp_delay(signal.nominal_delay);

@@ -38,6 +38,7 @@ class StationBypass {
     ByteTotal exclusive_bytes;  // These include the bypassed ranges.
     ByteTotal unacknowledged_bytes;
     ByteTotal bypassable_bytes;              // Unacknowledged, and not yet bypassed.
+    std::uint64_t signal_version = 0;        // Of its last signal.
     MonotonicTime forwarding_time;           // When its backlog should be gone, according to its last signal.
     MonotonicTime nominal_deadline;          // Until then, its backhaul_mbps explains that backlog.
     std::optional<MonotonicTime> late_time;  // Since when gateway replies have shown it to be late.
