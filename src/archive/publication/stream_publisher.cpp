@@ -97,8 +97,9 @@ void StreamPublisher::add_manifest(const Manifest& manifest) {
     // The cursor does not show whether a push of format version 1 is decided.
     transfer.may_be_in_log = !context_.is_inbox && !manifest.position;
     if (transfer.may_be_in_log) unchecked_ids_.push_back(manifest.id);
-  } else if (context_.is_inbox && transfer.manifest.ticket != manifest.ticket) {
-    // A crash has lost the turn of a pull whose abandonment is logged.
+  } else if (context_.is_inbox &&
+             (transfer.manifest.ticket != manifest.ticket || logged_abandonments_.contains(manifest.id))) {
+    // A logged abandonment was restored without its turn, or, without a ticket, ahead of earlier pulls.
     order_.remove_transfer(manifest.id);
     order_.add_transfer(manifest);
   } else if (transfer.manifest == manifest) {
