@@ -1,6 +1,6 @@
-# Benchmarks from before release 0.4.0
+# Earlier benchmarks
 
-These tables have not been measured again, so the manual has [only their summary](../docs/benchmarks.md#not-measured-again). The machines, defaults and notation
+These tables have not been measured again, so [the manual](../docs/benchmarks.md) omits them. The machines, defaults and notation
 are those of that page: a bold figure misses its target, and a range spans three runs.
 
 ## True size
@@ -83,7 +83,7 @@ With station syncs of 200 ms, `obt lab run scenarios/slow_syncs` has an efficien
 
 | Check | Target | Result |
 |---|---|---|
-| [Fleet check](../docs/fleet-check.md) on separate machines | 100 power losses | 103 with a directory: no violation. 131 with S3: the five promises held, but **a gateway [rejected its own event cursor](fleet-checks.md#the-last-run)** once |
+| [Fleet check](../docs/testing.md) on separate machines | 100 power losses | 103 with a directory: no violation. 131 with S3: the five promises held, but **a gateway [rejected its own event cursor](fleet-checks.md#the-last-run)** once |
 | `benchmarks/fleet/measure_restart.py`: a restarted station takes data, 48 restarts | 300 ms | 88 to 157 ms |
 | `gateway_takeover` | 3 s | 1.01 to 1.06 s |
 
@@ -180,3 +180,82 @@ These are from `obt lab simulate scenarios/NAME`, with seeds 1 to 3.
 | `pull_overload`: uplink; downlink | | 0.924 to 0.929; 0.963 to 0.964 |
 | `checkpoint_among_jobs`: the checkpoint's wait | 52 s | 30 to 31 s |
 | `small_files`: efficiency | | 0.947 to 0.949 |
+
+## One link, with CPU time and memory
+
+These figures predate release 0.3.0. Each scenario ran twice on an idle machine. HDTN 2.0.0, which neither encrypts nor syncs, ran through `obt lab link` with the same windows. Its
+machine was loaded, which adds about 40% to CPU time.
+
+| Case | Target | HDTN | `obt` |
+|---|---|---|---|
+| `steady`: efficiency at 1,200 Mbit/s and 5% loss | 0.962 | 0.961 to 0.962 | 0.966 to 0.967 |
+| `steady`: feedback's share of the uplink | 0.5% | 2.5 to 2.8% | 0.38 to 0.39% |
+| `duplex`: downlink; uplink | 0.955; 0.95 | | 0.966 to 0.967; 0.958 to 0.959 |
+| `two_stations` | 0.94 | 0.910 to 0.916 | 0.948 to 0.949 |
+| `two_stations`: MB that crossed twice | 10 | 9.5 to 13.0 | 0 |
+| `two_stations`: last byte to visible, s | 1 | | **1.1 to 1.9** |
+| `link_faster_than_plan` | 0.955 | 0.481 | 0.965 |
+| `link_slower_than_plan` | 0.955 | 0.917 to 0.928 | 0.967 |
+| `dead_uplink` | 0.88 | | 0.900 to 0.901 |
+| Start-up in a planned contact, p99, ms | 100 | | 1 to 24 |
+| Sender, CPU s/GB | 2.5, and 17% below 0.2.0's 1.99 to 2.28 | 6.9 to 7.6 | **2.33 to 2.47** |
+| Station, CPU s/GB | 2.5 | 5.5 to 5.9 | 2.00 to 2.10 |
+| Peak memory of the sender; the station, MiB | 128; none | 245 to 248; 65 to 68 | 102 to 109; 108 to 113 |
+
+With all six scenarios on one disk at once, `steady` had 0.59 and 0.87.
+
+## Contact time of checkpoints
+
+`benchmarks/checkpoint_series.py BASE CHECKPOINT --mbps 20`. The [checkpoints](checkpoint-compression.md#data) are of trained models with 7 M parameters, 1,000 steps apart. Contact time is over two stations
+with 5% loss. Uncompressed, the weights (14 MB at 20 Mbit/s) take 6.1 to 6.3 s. The full state, enlarged to 3.5 GB by `benchmarks/enlarge_checkpoint.py`, takes
+25.5 to 27.8 s at 1,200 Mbit/s.
+
+| Checkpoint, before release 0.3.0 | Target ratio | Ratio | Contact time, s |
+|---|---|---|---|
+| bf16 weights, no base | 1.52 | 1.535 | 4.1 |
+| Pretraining | 1.81 | 1.870 | 3.4 to 3.5 |
+| Fine-tuning at 1e-5 | 2.70 | 3.03 | 2.1 to 2.2 |
+| Fine-tuning at 1e-6 | 4.35 | 5.10 | 1.3 to 1.4 |
+| 88% frozen | 15.5 | 16.2 | 0.46 to 0.57 |
+| LoRA | 140 | 147 | 0.21 to 0.27 |
+| Full state, no base | 1.43 | 1.452 | 17.7 to 19.0 |
+| Full state in pretraining, [while it has a base](../docs/compression.md#when-a-stream-has-no-base) | 1.47 | 1.489 | 17.4 to 17.6 |
+
+## Prose shards on 0.3.0
+
+| Case | Target | Result |
+|---|---|---|
+| `put` on 4 cores, MB/s | 82 to 91 | **66 to 90** |
+| `put` on 16 cores, MB/s | 275 to 321 | **230 to 267** |
+| A 20 kB `put` beside those, s | 0.2 | 0.03 to 0.05 |
+| `pull`: recompression on 4; 16 cores, MB/s | | 9.1 to 10.6; 37 to 42 |
+| `pull`: request to visible on 4 cores, at 400 Mbit/s, MB/s | 18 | 20.2 to 22.2 |
+| `backhaul`: bytes for each distinct byte that 24 nodes pull, one run | 1.2 | 1.01 |
+
+## A scheduled fleet on real processes
+
+`benchmarks/planned_fleet.py DIRECTORY --seed N` runs the sun-synchronous fleet as 63 processes, 100 times faster than true time and at a
+twentieth of the rates. Over five seeds, before release 0.3.0, the mean wait was 77 to 88 first come and 38 to 47 scheduled. The ratio was 0.51 overall and **0.57** at worst (0.55).
+
+## Ground links
+
+`sudo benchmarks/ground_links.py` sends through the kernel's `tbf`, at 100 Mbit/s with a round trip of 20 ms unless stated. The hosts default to
+CUBIC. The figures are Mbit/s in one run, or the range of three. Parentheses hold one competing CUBIC flow.
+
+| Condition | `tcp` | `tcp` if the kernel refuses BBR | `compact`, before release 0.3.0 |
+|---|---|---|---|
+| Alone | 96 | | 95 to 96 |
+| Shared, queue of 10 ms | 61 (35) | | 93 to 94 (2) |
+| Shared, 30 ms | 69 (27) | | 85 to 86 (11 to 12) |
+| Shared, 100 ms | 38 (58) | | 64 to 65 (30 to 31) |
+| Shared, 30 ms, with 0.1% loss | 85 (10) | 22 (23) | |
+| 0.1% loss | 95 | 24 | 96 to 97 |
+| 1% loss | 95 | 6 | 96 to 97 |
+| 50 Mbit/s at 150 ms and 0.1% loss (target: 40) | 46 | 4.8 | 48 |
+| 50 Mbit/s at 600 ms and 1% loss (target: 40) | 43; 14 in the first 20 s | 0.4 | 47 |
+| Round trip of 200 ms | 96 | | 95 to 96 |
+| A NAT that forgets its connections every 4 s | 91 | | 0 |
+
+## A file of 1 TB
+
+In one run with a file of zeros, the peak memory was 128 MiB on the satellite, 107 on the station and 353 on the gateway.

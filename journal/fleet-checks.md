@@ -4,7 +4,7 @@
 
 The lab and the simulator judge the product by its own traces, on one machine, where no fault drops the page cache.
 This check was written from the requirements and `docs/` by a model that had not written the product. It uses neither the
-lab's checker nor the traces. [docs/fleet-check.md](../docs/fleet-check.md) lists the promises and their checks.
+lab's checker nor the traces. [docs/testing.md](../docs/testing.md) says how to run it.
 
 All runs used virtual machines joined by user-space tunnels. Plain TCP from eight senders into one 8-core machine gave
 2.4 and 3.2 Gbit/s on two machines, and processors differ by up to a factor of 2. Each figure is from one run.

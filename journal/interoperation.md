@@ -47,7 +47,7 @@ mismatches that neither peer had exposed, and all were fixed.
 | 6.11, 6.13 | The limit on reports cancelled with `RXMTCYCEXC`, not `RLEXC`. |
 | 6.19 | After a sender's cancellation, the last report of a delivered block was still repeated. |
 
-The deliberate differences are in docs/standards.md.
+The deliberate differences are in docs/interoperability.md.
 
 ## Codec cost
 

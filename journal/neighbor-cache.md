@@ -3,7 +3,7 @@
 ## Problem
 
 A ring of 12 has uplinks for 544 GB a day. If each node pulls its own copy of a data set, each gets a twelfth. And a restore took hours of uplink while the
-checkpoint lay one crosslink away. [docs/neighbors.md](../docs/neighbors.md) describes the result, and docs/benchmarks.md has the figures from real processes.
+checkpoint lay one crosslink away. [docs/crosslinks.md](../docs/crosslinks.md#neighbors) describes the result, and docs/benchmarks.md has the figures from real processes.
 
 ## Designs that were only reasoned about
 
