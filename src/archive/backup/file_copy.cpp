@@ -61,7 +61,8 @@ const CopyErrors& ArchiveFileCopy::copy_new_files() {
   omit_trusted_files(keys);
   follow_logs(copier_, logs_.unwritten_logs, keys,
               {std::bind_front(&ArchiveFileCopy::stage_file, this),
-               std::bind_front(&ArchiveFileCopy::expose_file, this)});
+               std::bind_front(&ArchiveFileCopy::expose_file, this),
+               std::bind_front(&ArchiveFileCopy::discard_file, this)});
   retry_files_without_space(keys);
   // The deletion of a vanished or missing file has no key.
   std::erase_if(errors_, [&](const auto& entry) {
@@ -258,6 +259,20 @@ std::optional<StagedCopy> ArchiveFileCopy::stage_file(const std::string& key) {
 
 void ArchiveFileCopy::expose_file(const StagedCopy& copy) {
   record_result(copy.object.descriptor.key, copier_.try_job([&] { copier_.expose_object(copy); }));
+}
+
+// The other gateway's copy writes a commit also if it has failed to copy the file. If the file is absent
+// because it was deleted, the next pass reads that deletion and drops the error.
+void ArchiveFileCopy::discard_file(const StagedCopy& copy) {
+  ObjectStore& destination = copier_.get_destination();
+  const std::string& key = copy.object.descriptor.key;
+  record_result(key, copier_.try_job([&] {
+    destination.discard_staging(copy.object.staging_name);
+    if (!destination.find_absent_objects({key}).empty())
+      throw Error(ErrorCode::kNotFound, "another gateway has copied the commit of {}, but not the file",
+                  destination.format_location(key));
+    copier_.sync_exposure(key);
+  }));
 }
 
 void ArchiveFileCopy::record_result(const std::string& key, const std::optional<Error>& error) {

@@ -46,6 +46,7 @@ class ArchiveFileCopy {
   bool remove_expendable_files();
   std::optional<StagedCopy> stage_file(const std::string& key);
   void expose_file(const StagedCopy& copy);
+  void discard_file(const StagedCopy& copy);
   void record_result(const std::string& key, const std::optional<Error>& error);
   std::optional<StagedCopy> stage_logged_file(const std::vector<LoggedFile>& files);
   void copy_unlogged_file(const std::string& key);

@@ -137,8 +137,7 @@ class LogFollower {
   void write_mirrored_batch(Batch& batch) {
     const bool should_expose = write_intent(copier_, *batch.record, batch.objects);
     for (const StagedCopy& copy : std::exchange(batch.objects, {}))
-      should_expose ? steps_.expose_file(copy)
-                    : copier_.get_destination().discard_staging(copy.object.staging_name);
+      should_expose ? steps_.expose_file(copy) : steps_.discard_file(copy);
     write_unwritten_record(copier_, *batch.record);
     records_.erase(batch.record);
   }

@@ -10,10 +10,12 @@ namespace obt {
 using UnwrittenRecords = std::map<std::string, std::optional<Bytes>>;
 using UnwrittenLogs = std::map<std::string, UnwrittenRecords>;  // By the key of the log.
 
-// Both are called concurrently, and throw only if a whole store has failed.
+// They are called concurrently, and throw only if a whole store has failed.
 struct FileCopySteps {
   std::function<std::optional<StagedCopy>(const std::string& key)> stage_file;
   std::function<void(const StagedCopy&)> expose_file;
+  // Replaces expose_file if another gateway has already written the file's commit to a mirror.
+  std::function<void(const StagedCopy&)> discard_file;
 };
 
 // Stages and exposes each of file_keys, with the batch that publishes it if `logs` has that. It writes and

@@ -266,10 +266,11 @@ std::set<std::string> StoreMirror::copy_batches(const std::string& log_key, Unwr
     const std::scoped_lock lock(mutex);
     staging_names.erase(*copied_keys.insert(copy.object.descriptor.key).first);
   };
+  const auto discard = [](const StagedCopy&) {};  // It stays in staging_names.
   UnwrittenLogs logs{{log_key, std::move(records)}};
   const auto keys = std::views::keys(manifests);
   std::optional<Error> error = copier.try_job([&] {
-    follow_logs(copier, logs, {keys.begin(), keys.end()}, {stage, expose});
+    follow_logs(copier, logs, {keys.begin(), keys.end()}, {stage, expose, discard});
     write_log_records(copier, logs.at(log_key));
   });
   for (const std::string& name : std::views::values(staging_names)) mirror_.discard_staging(name);
