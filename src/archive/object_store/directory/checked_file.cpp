@@ -13,15 +13,21 @@ void CheckedFile::detect_foreign_change() {
     checked_offsets_.clear();
 }
 
-void CheckedFile::write_at(std::uint64_t offset, ByteView bytes, Range preallocated_range, bool reads_back) {
+void CheckedFile::write_at(std::uint64_t offset, ByteView bytes, std::optional<Range> preallocated_range,
+                           bool reads_back) {
   const WriteChecksums::Write write{bytes.size(), compute_crc32c(bytes)};
   std::unique_lock lock(mutex_);
   detect_foreign_change();
   if (running_write_count_ == 0) writer_.emplace(file_system_, path_);
   ++running_write_count_;
   lock.unlock();
-  if (!preallocated_range.empty()) writer_->preallocate_range(preallocated_range);
-  writer_->write_at(offset, bytes);
+  if (preallocated_range) {
+    if (!preallocated_range->empty()) writer_->preallocate_range(*preallocated_range);
+    partial_blocks_.write_at(*writer_, offset, bytes,
+                             file_system_.get_status(path_).value_or(FileStatus()).size_bytes);
+  } else {
+    writer_->write_at(offset, bytes);
+  }
   lock.lock();
   checksums_.writes[offset] = write;
   needs_sync_ = true;

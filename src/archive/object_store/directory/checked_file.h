@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "archive/object_store/directory/partial_blocks.h"
 #include "format/content/write_checksums.h"
 
 namespace obt {
@@ -16,8 +17,10 @@ class CheckedFile {
   CheckedFile(FileSystem& file_system, Path path, WriteChecksums checksums = {})
       : file_system_(file_system), path_(std::move(path)), checksums_(std::move(checksums)) {}
 
-  // With reads_back, it throws kUnavailable unless the disk then returns `bytes`.
-  void write_at(std::uint64_t offset, ByteView bytes, Range preallocated_range, bool reads_back);
+  // With reads_back, it throws kUnavailable unless the disk then returns `bytes`. preallocated_range is
+  // allocated first. It is absent in all calls for a file that is not preallocated.
+  void write_at(std::uint64_t offset, ByteView bytes, std::optional<Range> preallocated_range,
+                bool reads_back);
   // The jobs read back the writes that no call or earlier job covers, and throw kUnavailable if one differs.
   std::vector<BlockingJob> take_read_back_jobs();
   void repeat_read_backs();              // The next take_read_back_jobs() then covers every write.
@@ -43,6 +46,7 @@ class CheckedFile {
   // Open while writes run. If the file is replaced meanwhile, they miss the new one, and their read-back
   // fails.
   std::optional<BulkWriter> writer_;
+  PartialBlocks partial_blocks_{std::bind_front(&CheckedFile::find_written_ranges, this)};
   std::uint64_t modification_stamp_ = 0;  // Valid if an offset is checked and no write runs.
 };
 

@@ -58,12 +58,13 @@ void StagedFile::read_headers(Range range, ByteView bytes) {
 
 // file_range is the part of the archive that the extent's file holds, or empty if that file has holes.
 StagedFile::Extent StagedFile::create_extent(Range range, CheckedFile& file, Range file_range) {
-  if (file_range.size() < kMinimumPreallocatedFileBytes || preallocated_ranges_.contains_range(range))
-    return {range, &file, file_range.begin};
+  if (file_range.size() < kMinimumPreallocatedFileBytes) return {range, &file, file_range.begin};
+  if (preallocated_ranges_.contains_range(range)) return {range, &file, file_range.begin, Range()};
   const Range window{std::max(range.begin - range.begin % kPreallocationBytes, file_range.begin),
                      std::min(round_up_to_multiple(range.end, kPreallocationBytes), file_range.end)};
   preallocated_ranges_.add_range(window);
-  return {range, &file, file_range.begin, {window.begin - file_range.begin, window.end - file_range.begin}};
+  return {range, &file, file_range.begin,
+          Range{window.begin - file_range.begin, window.end - file_range.begin}};
 }
 
 std::vector<StagedFile::Extent> StagedFile::assign_extents(Range range, ByteView bytes) {

@@ -63,8 +63,8 @@ class StagedFile {
   struct Extent {
     Range range;
     CheckedFile* file = nullptr;
-    std::uint64_t member_offset = 0;  // 0 for the archive's file.
-    Range preallocated_range;         // Of that file, before the write.
+    std::uint64_t member_offset = 0;          // 0 for the archive's file.
+    std::optional<Range> preallocated_range;  // See CheckedFile::write_at().
   };
 
   void add_member(Range range, WriteChecksums checksums = {});
