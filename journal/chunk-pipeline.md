@@ -77,6 +77,23 @@ The hashes are 1.69 passes of work, but run 17% slower beside other threads than
 already take 3.7 of the 4.0. Reaching it needs the chain of segment digests, and a base copy that is a reflink. `put` has no base copy, but finds
 no twins either, because it cannot read its staged payload back. It codes the fp32 master by itself, and so encodes and hashes more.
 
+With encrypted payloads, on an idle Zen 3, samples every 0.2 s show 3.5 to 4.0 busy cores throughout `push` and `put`, and 3.0 to 3.6 in a restore's encoding. So only less CPU time would help, and none of these variants has less.
+The figures are GB/s in three runs of 2 GB, whose host became busier in the third. One SHA-256 stream has 1.58.
+
+| Variant | `push` | `put` | A restore's encoding |
+|---|---|---|---|
+| 0.4.0 | 0.94; 0.76; 0.85 | 0.61; 0.48; 0.58 | 0.65; 0.67; 0.75 |
+| Current | 0.99; 1.16; 0.92 | 0.95; 1.12; 0.80 | 0.90; 1.11; 0.88 |
+| A queue of 16 MiB instead of 48 | 0.97; 1.15; 1.07 | 0.87; 1.14; 0.95 | |
+| 24 MiB and three encoders; for `put`, 96 MiB | 1.05; 1.15; 0.84 | 0.94; 1.20; 0.94 | |
+| Six encoders, because they wait for the reads of twins | | | 0.89; 1.02; 0.73 |
+| Six encoders, and direct writes for the base copy | 0.89; 0.97; 0.58 | | |
+
+I had expected direct writes to save the 0.9 passes of the page cache. They saved no CPU time (3.4 to 4.3 s/GB against 3.2 to 4.0): this prototype copied each unaligned block first, wrote its edges through the cache, and read twins from the disk.
+
+`get` runs at 0.9 to 0.95 of one SHA-256 stream, which is its limit. On separate machines, seven `get`s of 12 GB had not ended in 150 s (`main-job-time.md`), and I suspected that MinIO's cost for a range grows with the object's parts.
+It does not: with four drives and one parity block on one machine, 1 GB took 1.3 to 1.5 s and 12 GB 9.0 to 10.1 s, at 1.6 to 1.7 CPU s/GB of MinIO for both. One gateway's link there carried 827 Mbit/s, at which one such file takes 116 s.
+
 ## A base copy cost a push its storage
 
 A push of 32 GB from a pipe was refused for a full disk that its payload fitted. Its base copy had grown to the free space, although one above a
@@ -106,6 +123,7 @@ socket and are hashed. Reserving each response's size and a larger receive buffe
 The CLI takes 19 to 22 ms before it does anything, and a small push adds 3. All of it is the loading of 58 shared libraries. Preloaded one at a time
 into `/bin/true`, libcurl with GnuTLS, Kerberos and LDAP takes 7.3 ms, libarchive with ICU 3.8, and OpenSSL 2.1. Highway 1.0.3 takes 5.1, mostly in an
 initializer that calibrates a benchmark timer. Static linking would give up Debian's security updates, and Debian has no static Highway. So this stays:
-a program that submits many small files uses `/v1/batches`.
+a program that submits many small files uses `/v1/batches`. Defining `hwy::platform::TimerResolution()` in `obt` would skip that initializer, which is 13% of the samples of `obt --version`,
+but replaces a library's internal function for 3 ms.
 
 A directory of small files costs the client 45 µs a file, nearly all in the system calls that detect a change.

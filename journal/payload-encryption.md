@@ -108,6 +108,19 @@ What stands in the way:
   A chunk's longer latency within a fixed read-ahead, and read threads that preempt the serial send calls, are untested candidates.
 - **The second write of an incompressible file** is unchanged. Decrypting the stored payload in place would restore the hard link, but writes every byte twice too.
 
+### One pass less
+
+The source checked a segment's stored CRC twice: when it read it, and after decrypting it again. The second check implies the first, so the read now leaves it to the cipher, and reads again only after a failure, to locate and
+repair the damage. The ciphertext of a damaged segment is discarded, so no keystream is reused. A gateway has no stored CRC. It now compares the decrypted segment with a copy, instead of computing two CRCs; that was not timed by itself.
+
+| CPU s/GB of a satellite's read threads: idle Zen 3, 2 GB on tmpfs, one binary | Three runs | Above the run without a key |
+|---|---|---|
+| No key | 0.46; 0.46; 0.59 | |
+| Both checks | 0.70; 0.79; 0.74 | 0.24; 0.33; 0.15 |
+| **One** | 0.68; 0.74; 0.70 | 0.22; 0.28; 0.11 |
+
+The remainder is two passes of the cipher and one CRC. The fused loop would still hide the CRCs, but only on processors with VAES and no AVX-512, and was not built.
+
 ## Nonces
 
 With the offset as the nonce, one key would encrypt two plaintexts in a real case: a gateway serves a visible file that someone has changed, and notices only at its end.

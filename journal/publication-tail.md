@@ -45,7 +45,29 @@ in this benchmark, whose payload arrives faster than it is decoded; it was not b
 
 The profile has nothing left to remove: SHA-256 in 16 lanes 32%, decoding 29%, CRCs 13%, and the kernel the rest.
 
-**A wrong guess:** that the partial blocks at the parts' edges were the cost, because their buffered writes took the most time under `strace`. They only wait in the device's queue like every other request.
+### The parts' edges
+
+An earlier round suspected the buffered writes of the partial blocks at the parts' edges, because they took the most time under `strace`, and then concluded that they only wait in the device's queue. **That conclusion was wrong**, and so
+was my first model, in which the device's write and read times add up to the measured rate. A replay of the same bytes (16 threads, each writing 8 MiB from huge pages and reading it back, with a sync every 64 MiB)
+reached 1.64 to 1.86 GB/s of file for 1.69 writes, and 1.11 to 1.19 for 2.69, on an idle machine on which the gateway had 0.86 to 1.04 and 0.58 to 0.74 with 2.2 of its four cores busy.
+
+Samples of `/proc/PID/task/*/stack` showed the cause. On ext4, a buffered write takes the inode's lock exclusively. So it waits for every direct read and write of that file, and all later ones wait for it.
+
+| Mean number of the 16 jobs that | Buffered edges | `PartialBlocks` |
+|---|---|---|
+| Wait for the inode's lock | 5.4 | 1.2 |
+| Wait for the device | 3.0 | 8.3 |
+| Run | 2.5 | 1.9 |
+
+| Option | Verdict |
+|---|---|
+| Hold an edge back until its neighbor arrives | A part would not be on the disk when its job ends, which the read-back and the saved progress assume. |
+| Read the block, merge, and write it directly | A bad read would change a neighbor's bytes after their read-back. |
+| **Keep the block in memory, and write it whole for each of its parts** | No read, and no exclusive lock. A block with bytes of an earlier process, and the file's last one, stay buffered. |
+
+On a busy machine, with 1.2 GB, it was faster in all seven alternating pairs: from 0.57 to 0.69 GB/s to 0.68 to 0.74 without a base, and from 0.42 to 0.50 to 0.46 to 0.54 with one.
+
+Letting only six jobs decode at once, so that the first writes start sooner, gave 0.61 to 1.08 GB/s against 0.86 to 1.04, and on S3 0.71 to 0.88 against 0.76 to 0.90. It was dropped.
 
 ## S3
 
@@ -61,6 +83,9 @@ or spilled, or the store is saturated) copies, and so does a file of at most 64 
 
 **2.5 times rclone is missed:** the ratio rose from 1.26 and 1.35 to between 1.52 and 1.59 on an idle machine. MinIO takes 3 CPU s/GB for each write, copied or uploaded: 4.1 s/GB with rclone's upload and its start, and 10.2 to 10.7 once the checkpoint had followed.
 Its eight cores, which the station shares, so allow 1.3 GB/s for a base, and the target is about 1.7. Only one write for each byte would reach it.
+
+With encrypted payloads, on an idle Zen 3, a gateway that uploads both objects is itself the limit: all four cores are busy at 4.1 to 4.7 s/GB, for 0.76 to 0.90 GB/s (0.4.0: 0.52 to 0.67). MinIO takes 6.2 to 6.6 s/GB, so
+its eight cores allow 1.25. On the busy Zen 5, the gateway's time was 25% the first touch of 500 MB of heap, which a larger file amortizes. Decoding took 10%, SHA-256 8%, CRCs 5%, and most of the rest was the kernel's work for tmpfs and the sockets.
 
 ## The delay itself
 
