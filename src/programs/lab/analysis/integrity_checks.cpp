@@ -5,6 +5,17 @@
 namespace obt {
 namespace {
 
+// The id of the attempt without a reply that has delivered `file`, if the row's reply is to another transfer.
+std::optional<TransferId> find_unanswered_attempt(const RunIndex& run, const ObservedTransfer& observed,
+                                                  const ObservedFile& file) {
+  const auto period = std::ranges::find_if(run.statuses, [&](const StatusPeriod& candidate) {
+    return candidate.node == file.node && candidate.status->path == file.path;
+  });
+  if (period == run.statuses.end() || !observed.reply || observed.reply->id == period->status->id)
+    return std::nullopt;
+  return period->status->id;
+}
+
 // A pull of a replaced shard gets the new version if it was submitted later, and otherwise the version that a
 // node listed first. Only a lost submission or a lost record permits either.
 Sha256Digest select_expected_digest(const RunIndex& run, std::size_t row_index, const ObservedFile& file) {
@@ -15,6 +26,14 @@ Sha256Digest select_expected_digest(const RunIndex& run, std::size_t row_index, 
   if (!has_loss) {
     if (run.scenario.transfers[row_index].time > observed.replacement_time)
       return *observed.replacement_sha256;
+    if (const std::optional<TransferId> id = find_unanswered_attempt(run, observed, file)) {
+      const auto event = std::ranges::find(run.trace, *id, [](const auto* entry) { return entry->event.id; });
+      if (event != run.trace.end() && (*event)->time > observed.replacement_time)
+        return *observed.replacement_sha256;
+      for (const StatusPeriod& period : run.statuses) {
+        if (period.status->id == *id && period.status->content) return period.status->content->sha256;
+      }
+    }
     // A file can precede both the replacement and the reply to a retry, which is then a second transfer.
     if (observed.reply && observed.reply->content &&
         file.time >= std::min(observed.reply_time, observed.replacement_time))
@@ -46,6 +65,11 @@ std::optional<std::string> find_file_defect(const RunIndex& run, std::size_t row
   const std::vector<const ObservedFile*>& files = run.rows[row_index].files;
   if (&file == files.front()) return std::nullopt;
   const ObservedFile& previous_file = **std::prev(std::ranges::find(files, &file));
+  // The retry of a ground request pulls the shard again if that was replaced.
+  if (transfer.ordered_by != kNoNode && previous_file.sha256 == observed.source_sha256 &&
+      file.sha256 == observed.replacement_sha256 && observed.reply_time > observed.replacement_time &&
+      find_unanswered_attempt(run, observed, previous_file))
+    return std::nullopt;
   // A submission that is lost before its reply takes its idempotency key along, and the client repeats it.
   if (is_exempt(Limit::kForgottenFact, row_index, run.find_commit_loss(previous_file, file.time)) ||
       is_exempt(Limit::kForgottenFact, row_index, run.find_submission_loss(row_index, observed.reply_time)))
