@@ -60,33 +60,63 @@ The peaks during a load were higher. With 32 gateways on four busy cores, each o
 The guess that parsing was the worst case was wrong: it came from a run with four gateways. One that serves 31 others had 31 replies of 9 MB in flight, and a slow receiver repeated its request
 and built a plan from each reply. The target of 150 is still missed. Two plans of 46 MiB and the idle 49 leave 9 MiB, which is one encoded copy; that needs smaller rows, or tables that share unchanged chunks.
 
+**Open.** With four gateways and a polled station, the gateway that had loaded the plan fell to 117 MiB, and about 10 s later rose to 165 and stayed there, before and after these changes. The last 86 MiB of its
+heap had the huge-page advice again, so `khugepaged` filled 42 MiB of free ranges. Only `Buffer::allocate_aligned()` gives that advice, for up to 64 MiB behind a bulk buffer; which buffer it was is not known.
+
 ## The largest simulation
 
 `simulated_4096` of `benchmarks/generate_scale_scenarios.py` is 4,096 x 256 x 32 with uneven traffic and six faults. It runs to its end without a violation, in 8.5 GB.
 It first needed 41 GB, nearly all of it the simulator's own: filler pages for each disk's reserve, and two copies of the configuration for each node.
 
-| For each GB delivered | 48 x 12 x 3 | 4,096 x 256 x 32 | Ratio | Ratio before the partition |
-|---|---|---|---|---|
-| CPU seconds, with the simulator's | 440 | 1,400 | 3.1 | 3.7 |
-| Control MB of orbital nodes | 1,167 | 795 | 0.7 | 0.7 |
-| Control MB of stations | 635 | 474 | 0.7 | 0.8 |
-| Control MB of gateways | 50 | 157 | 3.1 | 7.8 |
-| Store operations, in millions | 0.75 | 3.0 | 4.0 | |
+| For each GB delivered | 48 x 12 x 3 | 4,096 x 256 x 32 | Ratio | Without its faults | First measurement | Before the partition |
+|---|---|---|---|---|---|---|
+| CPU seconds, with the simulator's | 430 | 860 | 2.0 | 1.8 | 3.1 | 3.7 |
+| Control MB of all nodes | 1,855 | 1,379 | 0.74 | 0.69 | 0.77 | |
+| Of gateways alone | 48 | 118 | 2.5 | 2.0 | 3.1 | 7.8 |
+| Store operations, in millions | 0.78 | 0.70 | 0.90 | | 4.0 | |
 
-The target is 1.2. A run has 16 s and 120 kB for each satellite, so these are mostly costs of start-up and of idle contacts, not of bytes. The two runs came before the changes to
-`PullLogLocator` below. The CPU times are from a busy machine, and a temporary counter in `GuardedStore` gave the store operations.
+The target is 1.2. A run has 16 s and 120 kB for each satellite, so these are mostly costs of start-up and of idle contacts, not of bytes, and only the large fleet has faults. Each figure is one run
+at `-O1` on a busy machine. Temporary counters in `GuardedStore` and `MessageRouter` gave the store operations, and the table below.
 
-What still grows with the fleet:
+The store operations fell when `PullLogLocator` began to identify a log by its first record, and to cache one that has only `final_tickets`. Before, a gateway with an empty pull log read every other log again and again.
 
-| Cost | Cause | Remedy |
+The simulator's CPU time says little about a node. Its profile is flat, led by the scheduler's heap (6%), `malloc` (4%) and lookups in maps; 9 GB in one process probably miss the cache, which was not measured.
+Real processes on an idle machine of 32 cores, `scaling_1024` (1,024 x 128 x 8) over `scaling_48`, three runs:
+
+| For each GB delivered | All nodes | Gateways alone |
 |---|---|---|
-| 68 MB of reports | Each station reports to every gateway. | Report to two gateways, and query them. |
-| 21 MB of log notices | Each push's record goes to every gateway. | Intended; see above. |
-| 12 MB of surveys, and 7% of the CPU time | A satellite's first contact queries all ground nodes. | Query only the stations that may hold its data. |
-| 80% of the store operations | A gateway with an empty pull log identifies every other log, to find a rename. | Markers like `log_nodes/` |
+| CPU time | 0.69 to 0.76 | 0.59 to 0.66 |
+| Control bytes | 0.80 to 0.82 | 1.03 |
 
-Identifying a log by its first record did not lower that count at 4,096. The probable cause is that a log with only `final_tickets` named no node, so its result was never cached.
-With both corrected, these reads fell from 18,700 to 5,000 at 1,024 x 64 x 8. The largest case has not run since; without them, its store operations would be 0.8 times those of the smallest.
+What grows with the number of gateways, in MB of messages for each GB, at 48 x 12 x 3 and 4,096 x 256 x 32:
+
+| Message | Small | Large | Cause | Decision |
+|---|---|---|---|---|
+| `DiskReport` on the ground | 8 | 30 | Each busy node sent its disk's position to every peer every second, and each peer stored it. These were the most frequent messages. | Eight witnesses a second, in turn. The gateways' control bytes fell from 132 to 118 MB, and the stations' from 481 to 466. A revocation still goes to all. |
+| `LogNotice` | 8 | 45 | Each publication record goes to every gateway: 5.5 kB in all for each record. | Kept, so that any gateway lists all files. It alone is 0.9 of the small fleet's gateway bytes, so that ratio cannot reach 1.2 with files of 120 kB. |
+| `NodeReport` of stations | 42 | 137 | Each pass's record goes to every gateway. | Open: report to two gateways, and query them. |
+| `ReceiptReport` | 0 | 60 | When a gateway's contact closes, every other gateway asks all peers for their receipts. | Kept. It is a cost of a failure, and finds a rollback. |
+| `ScopeStatement` | 1 | 39 | Each station states its scope to every gateway. | Kept; not traced further. |
+| Surveys among gateways | 0.3 | 3 | A satellite's first contact queries all gateways. | Kept. It occurs once for each start of a satellite. |
+
+## The scale checks, repeated for 0.5.0
+
+One run each, at `-O1` on a busy machine, except the planner.
+
+| Check | Target | Result |
+|---|---|---|
+| 25 million pending pulls, 4 gateways | 1 GiB | 264 to 303 MiB |
+| S3 requests a second of an idle gateway with queued pulls | 10 | 8 |
+| Requests for a file with 1, 8 and 32 gateways | 0.3 for each further one | 13, 11 and 8; subtracting the idle rate makes that noisy |
+| An idle gateway at 4,096 satellites | 150 MiB | 94 MiB alone; 49 among 32, and about 100 with a day's plan |
+| MB read of 132 stored: prune to 2 files; retention; a backup without changes | Follows the changes | 0.6; 0.9; 0.1. A prune to 1 file reads the kept files, as it must. |
+| A new gateway's first `ls`, 128 satellites with one file each | 30 s | 2.9 s |
+| Adding a station at 4,096 x 256 x 32 | No copied file | In orbit after 0.2 s and 3.3 kB of uplink |
+| A disk loss while an unrelated station is down | No wait | 0 s |
+| Contacts booked at a dead station | None | None |
+| A day's plan at 4,096, optimized, 20 cores | 2 minutes | 64 s, or 320 CPU seconds |
+| A station's part of that plan | Only its own | 0.3 MB |
+| p99 from push to visible while a gateway is killed, paused or mostly stopped | 3 s more | At most 0.65 s more in two simulated seeds; at most 1.2 s in all on real processes, whose run without a fault was disturbed |
 
 ## Ownership by traffic
 
