@@ -32,8 +32,8 @@ class Monitor:
         states = {transfer_id: self.get_state(transfer_id) for transfer_id in self.known_times.copy()}
         return {transfer_id: state for transfer_id, state in states.items() if state not in FINAL_STATES}
 
-    def poll_statuses(self, is_last_poll: bool) -> None:
-        """A list with a `warning` may omit transfers, unless it is the last one."""
+    def poll_statuses(self, is_last_poll: bool) -> bool:
+        """A list with a `warning` may omit transfers, unless it is the last one. Returns whether one did."""
         expected_ids = set(self.known_times.copy())
         start_time = time.time()
         reply = self.fleet.send_request(self.observer, "GET", "/v1/status", node=self.orbital_node, limit=0)
@@ -47,7 +47,8 @@ class Monitor:
                 self.recorder.write_record(
                     "status", observer=self.observer, reason=transfer["reason"], **status
                 )
-        for transfer_id in expected_ids if is_last_poll or not reply.get("warning") else ():
+        may_omit = bool(reply.get("warning")) and not is_last_poll
+        for transfer_id in () if may_omit else expected_ids:
             self.statuses.pop(transfer_id, None)
             known_time = self.known_times.pop(transfer_id)
             self.recorder.write_record(
@@ -65,6 +66,7 @@ class Monitor:
                 and transfer["state"] not in FINAL_STATES
             },
         )
+        return may_omit and bool(expected_ids)
 
     def poll_events(self) -> None:
         reply = self.fleet.send_request(self.observer, "GET", "/v1/events", after=self.cursor, limit=10000)
@@ -78,14 +80,18 @@ class Monitor:
                 fields = {field: event[field] for field in ("id", "state", "cursor", "final_time")}
                 self.recorder.write_record("event", observer=self.observer, **fields)
 
-    def poll_until_stopped(self, stop_event: threading.Event) -> None:
-        is_stopped = False
-        while not is_stopped:
-            is_stopped = stop_event.wait(POLL_INTERVAL_SECONDS)
+    def poll_until_stopped(self, stop_event: threading.Event, end_time: float) -> None:
+        """After `stop_event`, it continues until `end_time` while a transfer is pending or omitted."""
+        is_finished = False
+        while not is_finished:
+            time.sleep(POLL_INTERVAL_SECONDS)
+            is_finished = stop_event.is_set()
+            is_last_poll = is_finished and time.time() > end_time
             try:
-                self.poll_statuses(is_last_poll=is_stopped)
+                has_omission = self.poll_statuses(is_last_poll)
                 self.poll_events()
                 self.is_reachable = True
+                is_finished &= is_last_poll or not (has_omission or self.get_pending_states())
             except UnavailableError:
                 self.is_reachable = False
         if self.is_reachable:

@@ -312,7 +312,8 @@ def run_node_client(options: argparse.Namespace, node: str) -> None:
     with ThreadPoolExecutor(thread_count) as executor, contextlib.ExitStack() as stack:
         stack.callback(stop_event.set)
         futures = [
-            executor.submit(monitor.poll_until_stopped, stop_event) for monitor in client.monitors.values()
+            executor.submit(monitor.poll_until_stopped, stop_event, client.drain_end_time)
+            for monitor in client.monitors.values()
         ]
         futures += [executor.submit(operator, stop_event) for operator in operators]
         list(executor.map(StreamClient.run_load, streams))

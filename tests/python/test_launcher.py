@@ -312,6 +312,7 @@ def test_workers_commit_and_do_not_block_the_exit(fleet):
 def test_exit_waits_for_a_runnable_gloo_thread(fleet):
     source = """
         import hashlib, threading
+        sys.setswitchinterval(60)  # The thread keeps the GIL until its work begins.
         def finish_work():
             pathlib.Path("/proc/thread-self/comm").write_text("pt_gloo_runloop")
             has_name.set()

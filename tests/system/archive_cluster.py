@@ -3,6 +3,7 @@
 import datetime
 import errno
 import json
+import os
 import re
 import shutil
 
@@ -31,7 +32,20 @@ def remove_path(path):
 
 def copy_path(source, destination):
     destination.parent.mkdir(parents=True, exist_ok=True)
-    (shutil.copytree if source.is_dir() else shutil.copy)(source, destination)
+    if not source.is_dir():
+        shutil.copy(source, destination)
+        return
+
+    # A running gateway or MinIO may remove a listed entry.
+    def copy_directory():
+        try:
+            return shutil.copytree(source, destination)
+        except shutil.Error as error:
+            if not all(os.strerror(errno.ENOENT) in message for _, _, message in error.args[0]):
+                raise
+            shutil.rmtree(destination)
+
+    wait_until(copy_directory)
 
 
 class ArchiveCluster:

@@ -4,7 +4,7 @@ import os
 import shutil
 
 from selenium import webdriver
-from selenium.common.exceptions import ElementNotInteractableException
+from selenium.common.exceptions import ElementNotInteractableException, StaleElementReferenceException
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import WebDriverWait
@@ -33,6 +33,6 @@ def get_text(browser, selector):
 
 def click_button(browser, text):
     """Waits for the button to appear."""
-    WebDriverWait(browser, 60, ignored_exceptions=[ElementNotInteractableException]).until(
-        lambda _: browser.find_element(By.XPATH, f"//button[text()='{text}']").click() is None
-    )
+    WebDriverWait(
+        browser, 60, ignored_exceptions=[ElementNotInteractableException, StaleElementReferenceException]
+    ).until(lambda _: browser.find_element(By.XPATH, f"//button[text()='{text}']").click() is None)

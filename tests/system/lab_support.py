@@ -118,6 +118,18 @@ def is_process_running(process_id):
         return False
 
 
+def pause_process(process_id):
+    """Returns once every thread has stopped, which happens only after kill() has returned."""
+
+    def has_stopped():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has exited.
+            threads = Path(f"/proc/{process_id}/task").iterdir()
+            return all("State:\tT" in (path / "status").read_text() for path in threads)
+
+    os.kill(process_id, signal.SIGSTOP)
+    wait_until(has_stopped)
+
+
 class Cluster:
     """A cluster that `obt lab up` keeps running."""
 
@@ -147,7 +159,7 @@ class Cluster:
 
     @contextlib.contextmanager
     def pause_node(self, node):
-        os.kill(self.get_process_id(node), signal.SIGSTOP)
+        pause_process(self.get_process_id(node))
         try:
             yield
         finally:

@@ -234,7 +234,6 @@ def test_stopped_node_discards_the_request_of_a_client_that_gave_up(cluster, tmp
     headers = get_token_header(cluster, "sat-01")
     connection = open_connection(cluster, "sat-01")
     with cluster.pause_node("sat-01"):
-        time.sleep(0.5)  # Each thread stops in its own time.
         connection.request("POST", "/v1/pushes?stream=s&name=cancelled", b"content", headers)
         connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         connection.close()

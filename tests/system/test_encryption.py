@@ -85,6 +85,7 @@ def test_station_holds_no_plaintext_of_a_push(fleet, has_payload_key):
     fleet.wait_for_file(push_content(fleet, write_checkpoint(fleet.directory, 1).read_bytes()))
     payload_directory = fleet.get_data_directory("sat-01") / "payload"
     wait_until(lambda: not list(payload_directory.iterdir()))
+    wait_until(lambda: list(fleet.get_data_directory("sat-01").glob("bases/pushes/*.index")))
     fleet.kill_nodes("archive-1")
     contents = [os.urandom(1000), os.urandom(1_000_000), os.urandom(1_000_000).hex().encode()]
     contents.append(write_checkpoint(fleet.directory, 2).read_bytes())
@@ -160,6 +161,7 @@ def test_push_that_only_a_station_holds_survives_a_change_of_keys(fleet, change_
     content = os.urandom(500_000)
     push = push_content(fleet, content)
     wait_for_station(fleet, push)
+    wait_until(lambda: fleet.get_status(push, "sat-01")["custody_bytes"] == len(content))  # It is committed.
     fleet.wipe_node("sat-01")
     fleet.kill_nodes("gs-01")
     change_keys(fleet)

@@ -10,7 +10,7 @@ import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
 from archive_cluster import copy_path, remove_path
 from command_support import open_connection, push_path, send_request, write_random_file
-from lab_support import wait_until
+from lab_support import pause_process, wait_until
 from s3_support import BUCKET, FaultyProxy
 from test_store_restore import publish_without_telling_the_node, refuse_writes
 
@@ -60,7 +60,7 @@ def test_satellite_neither_releases_nor_resends_until_the_store_is_repaired(clus
     transfer = publish_without_telling_the_node(cluster, "bbbb")
     copy_path(cluster.store, cluster.directory / "intact")
     if gateway == "paused":
-        cluster.processes["archive-1"].send_signal(signal.SIGSTOP)
+        pause_process(cluster.processes["archive-1"].pid)
     elif gateway == "restarted":
         cluster.kill_nodes("archive-1")
     inject_fault(cluster, fault)
@@ -249,8 +249,8 @@ def test_spill_that_another_gateway_has_removed_is_no_corruption(cluster, tmp_pa
             may_read_log.wait(60)
 
     cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21, "archive-2": 22})
-    text = cluster.cluster_file.read_text()
-    cluster.cluster_file.write_text(text.replace("id = 21\n", "id = 21\nstorage_bytes = 100000\n"))
+    direct_text = cluster.cluster_file.read_text().replace("id = 21\n", "id = 21\nstorage_bytes = 100000\n")
+    cluster.cluster_file.write_text(direct_text)
     cluster.start_nodes(*cluster.nodes)
     cluster.publish_file("a")
     cluster.kill_nodes("archive-2")
@@ -259,14 +259,17 @@ def test_spill_that_another_gateway_has_removed_is_no_corruption(cluster, tmp_pa
         proxy.intercept_request = delay_reads
         transfer = push_path(cluster, write_random_file(tmp_path / "spilled", 1_000_000), stream="s")
         assert is_reading.wait(60)
-        cluster.processes["archive-1"].send_signal(signal.SIGSTOP)
+        pause_process(cluster.processes["archive-1"].pid)
+        cluster.cluster_file.write_text(direct_text)  # The proxy delays only archive-1.
         cluster.start_nodes("archive-2")
         wait_until(lambda: not list(cluster.store.glob("spill/archive-1/*")))
+        if not is_status_polled:
+            cluster.kill_nodes("archive-2")
         is_removed.set()
         cluster.processes["archive-1"].send_signal(signal.SIGCONT)
-        was_visible = is_status_polled and cluster.get_status(transfer)["state"] == "visible"
-        cluster.kill_nodes("archive-2")  # archive-1 then answers from its own catalog.
-        if was_visible:
+        if is_status_polled:
+            wait_until(lambda: cluster.get_status(transfer).get("state") == "visible")
+            cluster.kill_nodes("archive-2")  # archive-1 then answers from its own catalog.
             assert cluster.get_status(transfer)["state"] == "visible"
         else:
             wait_until(lambda: cluster.get_status(transfer)["custody_bytes"] < 1_000_000)

@@ -1,6 +1,7 @@
 """Tests of benchmarks/fleet: each check can fail, and a loopback run with crashes passes all of them."""
 
 import contextlib
+import math
 import os
 import signal
 import socket
@@ -15,7 +16,7 @@ from fleet_history import History
 from fleet_monitor import Monitor
 from fleet_records import group_records, read_records
 from fleet_stores import DirectoryStore
-from lab_support import OBT, REPOSITORY
+from lab_support import OBT, REPOSITORY, is_process_running, wait_until
 from run_faults import LocalHost
 from s3_support import BUCKET
 
@@ -154,6 +155,27 @@ def test_only_a_warning_before_the_last_poll_excuses_an_omission(warning, is_las
     assert ("first" in monitor.known_times) == (not expected_ids)
 
 
+@pytest.mark.parametrize(("end_time", "expected_states"), [(math.inf, []), (0, ["active"])])
+def test_transfer_that_is_first_listed_after_the_stop_is_pending_only_at_the_timeout(
+    end_time, expected_states, monkeypatch
+):
+    states = iter(["active", "visible"])
+
+    def send_request(_node, _method, path, **_parameters):
+        if path == "/v1/events":
+            return {"cursor": 0, "events": []}
+        return {
+            "transfers": [{"id": "first", "state": next(states), "reason": "", "deadline": None}],
+            "time": "",
+        }
+
+    monkeypatch.setattr("fleet_monitor.POLL_INTERVAL_SECONDS", 0)
+    monitor = Monitor(Mock(send_request=send_request), "archive", "sat", Mock())
+    monitor.poll_until_stopped(Mock(is_set=lambda: True), end_time)
+    calls = monitor.recorder.write_record.call_args_list
+    assert [call.kwargs["state"] for call in calls if call.args == ("pending",)] == expected_states
+
+
 def test_every_check_has_a_mutation():
     assert {name for name, _, _ in MUTATIONS} == {check.__name__ for check in fleet_checks.CHECKS}
 
@@ -253,6 +275,14 @@ def find_free_port_range(port_count=32):
     raise OSError(f"no {port_count} consecutive ports are free")
 
 
+def has_running_process(group_id):
+    for process_id in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with contextlib.suppress(ProcessLookupError):
+            if os.getpgid(process_id) == group_id and is_process_running(process_id):
+                return True
+    return False
+
+
 @contextlib.contextmanager
 def run_process_group(command):
     process = subprocess.Popen(command, start_new_session=True)
@@ -262,6 +292,7 @@ def run_process_group(command):
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
         process.wait()
+        wait_until(lambda: not has_running_process(process.pid))  # The nodes hold their ports until then.
 
 
 @pytest.mark.parametrize("backend", ["directory", "s3"])

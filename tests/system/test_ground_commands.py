@@ -5,7 +5,7 @@ import time
 
 import pytest
 from archive_cluster import ArchiveCluster
-from lab_support import wait_until
+from lab_support import pause_process, wait_until
 
 RESTORE = ("pull", "objects/sat-01/s/1", "--stream", "restores", "--to", "sat-01")
 
@@ -50,7 +50,7 @@ def test_restore_to_a_decommissioned_satellite_blocks_rm_until_it_is_abandoned(f
 @pytest.mark.parametrize("fleet", ["s3"], indirect=True)
 def test_ground_requests_are_answered_while_the_store_stalls(fleet):
     original = request_restore(fleet, "archive-1", "--idempotency-key", "key")
-    fleet.minio.process.send_signal(signal.SIGSTOP)
+    pause_process(fleet.minio.process.pid)
     try:
         start_time = time.monotonic()
         keyed_request = fleet.start_command("archive-2", *RESTORE, "--idempotency-key", "other")

@@ -10,14 +10,17 @@ from lab_support import Cluster, wait_until, write_scenario, write_table
 from mixed_cluster import MixedCluster, requires_old_release
 from test_compression import write_checkpoint
 
+# The ground then needs a minute for a checkpoint, so it cannot overtake a neighbor that answers late.
+with_slow_uplink = pytest.mark.parametrize("chain", [0.2], indirect=True)
+
 
 @pytest.fixture
-def chain(tmp_path):
-    """sat-01 has the only pass. sat-02 relays between it and sat-03."""
+def chain(request, tmp_path):
+    """sat-01 has the only pass, whose uplink_mbps is the parameter. sat-02 relays between it and sat-03."""
     scenario = write_scenario(
         tmp_path / "scenario",
         nodes=("sat-01", "sat-02", "sat-03", "gs-01", "archive-1"),
-        contacts=("sat-01,gs-01,0,3600,200,10,1,5,1",),
+        contacts=(f"sat-01,gs-01,0,3600,200,{getattr(request, 'param', 10)},1,5,1",),
     )
     rows = ["sat-01,sat-02,0,3600,200", "sat-02,sat-03,0,3600,200"]
     write_table(scenario / "crosslink_plan.csv", "node,peer,start,end,mbps", rows)
@@ -45,6 +48,7 @@ def list_inbox_files(chain, node):
     return sorted(path.name for path in (chain.directory / "data" / node / "inbox").glob("standby/*/*"))
 
 
+@with_slow_uplink
 def test_restore_comes_from_its_source_and_the_ground_learns_that(chain):
     path = push_step(chain, 1)
     pull = pull_object(chain, "sat-03", "objects/sat-01/job/latest")
@@ -65,6 +69,7 @@ def test_file_that_a_job_has_changed_is_not_passed_on(chain, tmp_path):
     assert "neighbor_bytes" not in pull
 
 
+@with_slow_uplink
 def test_standby_follows_a_stream_until_its_request_is_removed(chain):
     target = ("--to", "sat-01", "--stream", "standby")
     (chain.directory / "manual").write_text("a pull of the user")

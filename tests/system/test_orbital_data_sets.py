@@ -103,7 +103,7 @@ def test_prefetch_bounds_a_stream_and_leaves_room_for_a_restore(start_cluster, t
     wait_until(lambda: sum(map(is_waiting, list_pulls(cluster))) == 17)
     cluster.kill_node("sat-01")
     cluster.restart_node("sat-01")
-    inbox = Path(list_files(cluster)[0]["path"]).parents[2]
+    inbox = Path(wait_until(lambda: list_files(cluster))[0]["path"]).parents[2]
     for sequence, name in enumerate(names, 1):
         path = inbox / f"{sequence:08}" / name.removeprefix("corpus/")
         wait_until(path.exists)
@@ -141,7 +141,7 @@ def test_large_prefix_becomes_pulls_gradually_and_is_abandoned_at_once(cluster, 
     wait_until(lambda: cluster.run_json("sat-01", "status", request["id"])["reason"] == expected_reason)
     cluster.kill_node("sat-01")
     cluster.restart_node("sat-01")
-    Path(list_files(cluster)[0]["path"]).unlink()
+    Path(wait_until(lambda: list_files(cluster))[0]["path"]).unlink()
     wait_until(lambda: cluster.run_json("sat-01", "status", request["id"])["reason"].startswith("73 of"))
     cluster.run_command("sat-01", "abandon", request["id"])
     wait_until(lambda: not list_pulls(cluster, "data", "--state", "queued,active"))

@@ -8,6 +8,7 @@ import json
 import pytest
 from archive_cluster import archive_cluster  # noqa: F401
 from lab_support import PLAN_HEADER, run_obt, wait_until, write_table
+from test_fleet_apply import list_nodes
 
 ORIGIN = datetime.datetime.now(datetime.UTC).replace(microsecond=0)
 SCHEDULE = ("plan", "schedule", "visible.csv", "--stations", "stations.csv", "--demand", "demand.csv")
@@ -77,6 +78,8 @@ def test_dead_station_gets_no_contact_until_it_returns(cluster):
 @with_cluster
 def test_hook_books_before_each_load_and_can_fail_or_reject(cluster):
     cluster.start_nodes("gs-02")
+    wait_until(lambda: "report_time" in list_nodes(cluster)["gs-02"])
+    wait_until(lambda: "node_unreachable" not in cluster.list_problem_kinds())
     hook = cluster.directory / "hook"
     hook.write_text(
         "#!/bin/sh\n"
@@ -90,7 +93,8 @@ def test_hook_books_before_each_load_and_can_fail_or_reject(cluster):
     write_table(unavailable_path, "station,start,end", [])
     with follow_fleet(cluster, "--hook", "hook", "--unavailable", unavailable_path):
         wait_until(lambda: list_planned_stations(cluster) == ["gs-01", "gs-01", "gs-02", "gs-02"], 60)
-        write_table(unavailable_path, "station,start,end", [f"gs-02,{format_period(7, 9)}"])
+        write_table(cluster.directory / "next.csv", "station,start,end", [f"gs-02,{format_period(7, 9)}"])
+        (cluster.directory / "next.csv").replace(unavailable_path)
         wait_until(lambda: list_planned_stations(cluster) == ["gs-01", "gs-01", "gs-02", "gs-01"], 60)
     requests = [(row[0], row[2]) for row in csv.reader((cluster.directory / "requests.csv").open())]
     assert requests == [*[("book", "gs-02")] * 3, ("book", "gs-01"), ("cancel", "gs-02"), ("book", "gs-01")]

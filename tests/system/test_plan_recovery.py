@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from archive_cluster import archive_cluster, remove_path  # noqa: F401
-from lab_support import OLD_OBT, PLAN_HEADER, run_obt, wait_until, write_table
+from lab_support import OLD_OBT, PLAN_HEADER, pause_process, run_obt, wait_until, write_table
 from mixed_cluster import requires_old_release
 
 pytestmark = pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
@@ -120,7 +120,7 @@ def test_empty_ground_disks_get_the_stored_plan(cluster):
 
 def test_load_wins_although_only_the_orbital_node_knows_the_last_version(cluster):
     wait_for_version(cluster, max(load_plan(cluster, rate) for rate in (101, 102, 103)), "sat-01")
-    cluster.processes["sat-01"].send_signal(signal.SIGSTOP)
+    pause_process(cluster.processes["sat-01"].pid)
     for node in ("gs-01", "archive-1"):
         cluster.wipe_node(node)
     shutil.rmtree(cluster.store / "plans")

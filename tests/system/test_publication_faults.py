@@ -4,7 +4,6 @@ import ctypes
 import json
 import re
 import resource
-import signal
 import subprocess
 import time
 import urllib.request
@@ -21,7 +20,7 @@ from command_support import (
     send_request,
     write_random_file,
 )
-from lab_support import find_free_port, start_obt, wait_until
+from lab_support import find_free_port, pause_process, start_obt, wait_until
 from s3_support import FaultyProxy
 from test_store_restore import create_backup, restore_backup, wait_for_state
 
@@ -329,7 +328,7 @@ def test_base_that_cannot_be_copied_does_not_delay_the_others(cluster):
 def test_status_of_a_visible_push_does_not_wait_for_a_frozen_store(cluster):
     transfer = cluster.publish_file("a")
     wait_for_state(cluster, transfer, "visible")
-    cluster.minio.process.send_signal(signal.SIGSTOP)
+    pause_process(cluster.minio.process.pid)
     assert cluster.run_json("archive-1", "wait", transfer["id"], "--timeout", 10)["state"] == "visible"
 
 

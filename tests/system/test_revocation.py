@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from archive_cluster import archive_cluster  # noqa: F401
-from lab_support import OLD_OBT, run_obt, wait_until
+from lab_support import OLD_OBT, pause_process, run_obt, wait_until
 from mixed_cluster import requires_old_release
 from test_chain_order import add_second_station
 
@@ -69,7 +69,7 @@ def test_token_of_a_new_disk_stays_valid(cluster):
     log = restart_with_log(cluster, "sat-01")
     wait_until(lambda: "event=disk_remembered witness=gs-01" in log.read_text())
     cluster.wipe_node("sat-01")
-    cluster.processes["gs-01"].send_signal(signal.SIGSTOP)
+    pause_process(cluster.processes["gs-01"].pid)
     cluster.start_nodes("sat-01")
     token = create_token(cluster, "sat-01", "job")
     restart_with_log(cluster, "sat-01")
@@ -131,7 +131,7 @@ def test_revocation_alone_makes_a_snapshot_old(cluster, tmp_path):
     cluster.kill_nodes("sat-01")
     wait_for_witnesses(restart_with_log(cluster, "archive-1"), "gs-01")
     token = create_token(cluster, "archive-1", "revoked")
-    cluster.processes["archive-1"].send_signal(signal.SIGSTOP)
+    pause_process(cluster.processes["archive-1"].pid)
     shutil.copytree(cluster.get_data_directory("archive-1"), tmp_path / "snapshot")
     cluster.processes["archive-1"].send_signal(signal.SIGCONT)
     cluster.run_command("archive-1", "token", "revoke", "revoked")
@@ -166,7 +166,7 @@ def test_token_of_a_new_disk_stays_valid_if_its_first_witness_is_new(cluster):
     plan.write_text(plan.read_text() + plan.read_text().splitlines()[1].replace("gs-01", "gs-02"))
     cluster.start_nodes("gs-01")
     wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01")
-    cluster.processes["gs-01"].send_signal(signal.SIGSTOP)
+    pause_process(cluster.processes["gs-01"].pid)
     cluster.wipe_node("sat-01")
     cluster.start_nodes("sat-01")
     token = create_token(cluster, "sat-01", "job")
@@ -181,7 +181,7 @@ def test_token_of_a_new_disk_stays_valid_if_its_first_witness_is_new(cluster):
 def test_token_of_a_new_disk_stays_valid_if_its_clock_was_behind(cluster):
     wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01")
     cluster.wipe_node("sat-01")
-    cluster.processes["gs-01"].send_signal(signal.SIGSTOP)
+    pause_process(cluster.processes["gs-01"].pid)
     cluster.start_nodes("sat-01", clock_offset_s=-86_400)
     token = create_token(cluster, "sat-01", "job")
     push = cluster.submit_file("a")  # Commits the disk's identity.
@@ -256,7 +256,7 @@ def test_disk_keeps_its_tokens_if_a_station_remembers_a_much_older_disk(cluster)
     add_second_station(cluster)
     cluster.start_nodes("gs-01")
     wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01")
-    cluster.processes["gs-01"].send_signal(signal.SIGSTOP)
+    pause_process(cluster.processes["gs-01"].pid)
     cluster.wipe_node("sat-01")
     cluster.start_nodes("gs-02")
     wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-02")

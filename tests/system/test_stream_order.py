@@ -8,7 +8,7 @@ import time
 import pytest
 from archive_cluster import ArchiveCluster, copy_path, remove_path
 from command_support import get_token_header, open_connection, send_request
-from lab_support import run_obt, wait_until
+from lab_support import pause_process, run_obt, wait_until
 
 NODE_IDS = {"sat-01": 1, "gs-01": 11, "gs-02": 12, "archive-1": 21}
 YEAR_S = 365 * 86400
@@ -100,8 +100,7 @@ def test_file_signed_with_a_replaced_key_fails_with_that_reason(fleet, tmp_path)
 
 def test_rollback_that_only_another_stream_shows_makes_every_stream_wait(fleet, tmp_path):
     data_directory = fleet.get_data_directory("sat-01")
-    fleet.processes["sat-01"].send_signal(signal.SIGSTOP)
-    os.waitid(os.P_PID, fleet.processes["sat-01"].pid, os.WSTOPPED)
+    pause_process(fleet.processes["sat-01"].pid)
     copy_path(data_directory, tmp_path / "snapshot")
     fleet.processes["sat-01"].send_signal(signal.SIGCONT)
     fleet.publish_file("x", stream="other")

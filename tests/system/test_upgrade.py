@@ -9,6 +9,7 @@ from command_support import list_transfers, push_path, read_tree
 from lab_support import run_obt, wait_until
 from release_fixture import ENDPOINTS, FixtureCluster, pull_shard
 
+RELEASES = Path(__file__).parent / "releases"
 FINAL_STATES = ("visible", "refused", "abandoned")
 STORED_FIELDS = (
     "direction",
@@ -26,7 +27,7 @@ EXPECTED_PULLS = {1: "text-shard", 2: "random-shard", 3: "tree"}
 
 @pytest.fixture(params=["0.1.0", "0.2.0", "23e9e9e", "0.3.0", "0.4.0"])
 def released_cluster(request, tmp_path):
-    shutil.unpack_archive(Path(__file__).parent / "releases" / f"{request.param}.tar.xz", tmp_path)
+    shutil.unpack_archive(RELEASES / f"{request.param}.tar.xz", tmp_path)
     run_obt("archive", "format", "--cluster", tmp_path / "cluster.toml")
     with FixtureCluster(tmp_path) as cluster:
         yield cluster
@@ -141,6 +142,34 @@ def test_backup_of_the_release_restores(released_cluster, tmp_path, file_count):
     for name in names:
         cluster.run_command("archive-1", "get", f"shards/{name}", tmp_path / name)
         assert read_content(tmp_path / name) == read_content(tmp_path / "sources" / name)
+
+
+# A backup of 0.2.0 has no identity, so it is moved back by hand, and then equals its store.
+@pytest.mark.parametrize("release", ["23e9e9e", "0.3.0", "0.4.0"])
+def test_pending_transfers_finish_after_a_restore_of_the_releases_backup(release, tmp_path):
+    shutil.unpack_archive(RELEASES / f"{release}.tar.xz", tmp_path)
+    store, backup, sources = tmp_path / "archive", tmp_path / "backup", tmp_path / "sources"
+    is_backup_older = backup.exists()  # Before 0.3.0, a backup was a plain copy of the store.
+    shutil.rmtree(store) if is_backup_older else store.rename(backup)
+    run_obt("archive", "copy", store, "--from", backup)
+    run_obt("archive", "format", "--cluster", tmp_path / "cluster.toml")
+    with FixtureCluster(tmp_path) as cluster:
+        cluster.start_node("archive-1")
+        if is_backup_older:
+            wait_until(
+                lambda: "store_rolled_back" in str(cluster.run_json("archive-1", "status")["problems"])
+            )
+            cluster.run_command("archive-1", "archive", "accept")
+        for node in ("sat-01", "gs-01"):
+            cluster.start_node(node)
+        for node, statuses in json.loads((tmp_path / "statuses.json").read_text()).items():
+            for stored in statuses:
+                status = cluster.run_json(node, "wait", stored["id"], "--timeout", 60, expected_status=None)
+                assert status["state"] == (stored["state"] if stored["state"] in FINAL_STATES else "visible")
+        cluster.run_command("archive-1", "verify")
+    check_stream(store / "objects/sat-01/checkpoints", EXPECTED_PUSHES, sources)
+    check_stream(store / "objects/sat-01/blocked", {1: "staged"}, sources)
+    check_stream(tmp_path / "data/sat-01/inbox/shards", EXPECTED_PULLS, sources)
 
 
 @pytest.mark.parametrize("released_cluster", ["0.2.0"], indirect=True)

@@ -57,9 +57,12 @@ def test_every_gateway_lists_the_waiting_pulls_and_keeps_their_content(cluster, 
         assert cluster.run_json(gateway, "status")["counts"]["queued"] == SHARD_COUNT
         last_pull = cluster.get_status(pulls[-1], gateway)
         assert (last_pull["name"], last_pull["reason_code"]) == ("corpus/shard-39", "waiting_for_predecessor")
-    records = b"".join(path.read_bytes() for path in (cluster.store / "pulls" / "sat-01").iterdir())
-    assert b"shard-7" in records
-    assert b"shard-8" not in records
+
+    def read_pull_log():
+        return b"".join(path.read_bytes() for path in (cluster.store / "pulls" / "sat-01").iterdir())
+
+    wait_until(lambda: b"shard-7" in read_pull_log())
+    assert b"shard-8" not in read_pull_log()
 
     (tmp_path / "corpus" / "shard-30").write_text("replaced")
     cluster.run_command("archive-2", "put", tmp_path / "corpus", "corpus", "--each")
