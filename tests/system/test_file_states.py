@@ -248,6 +248,10 @@ def test_spill_that_another_gateway_has_removed_is_no_corruption(cluster, tmp_pa
         elif "/records/" in request.path and is_removed.is_set():
             may_read_log.wait(60)
 
+    def count_gateway_bytes():
+        custodians = cluster.get_status(transfer)["custodians"]
+        return sum(custodian["bytes"] for custodian in custodians if custodian["node"] == "archive-1")
+
     cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21, "archive-2": 22})
     direct_text = cluster.cluster_file.read_text().replace("id = 21\n", "id = 21\nstorage_bytes = 100000\n")
     cluster.cluster_file.write_text(direct_text)
@@ -264,7 +268,7 @@ def test_spill_that_another_gateway_has_removed_is_no_corruption(cluster, tmp_pa
         cluster.start_nodes("archive-2")
         wait_until(lambda: not list(cluster.store.glob("spill/archive-1/*")))
         if not is_status_polled:
-            cluster.kill_nodes("archive-2")
+            cluster.kill_nodes("archive-2", "gs-01")  # The station might supply the lost ranges again.
         is_removed.set()
         cluster.processes["archive-1"].send_signal(signal.SIGCONT)
         if is_status_polled:
@@ -272,7 +276,8 @@ def test_spill_that_another_gateway_has_removed_is_no_corruption(cluster, tmp_pa
             cluster.kill_nodes("archive-2")  # archive-1 then answers from its own catalog.
             assert cluster.get_status(transfer)["state"] == "visible"
         else:
-            wait_until(lambda: cluster.get_status(transfer)["custody_bytes"] < 1_000_000)
+            wait_until(lambda: count_gateway_bytes() < 1_000_000)
+            cluster.start_nodes("gs-01")
         may_read_log.set()
         cluster.wait_for_file(transfer)
         assert read_counter(cluster, "archive-1", "corrupt_bytes") == 0
