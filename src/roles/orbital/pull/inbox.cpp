@@ -162,9 +162,10 @@ void Inbox::accept_offer(const PullOffer& offer) {
     if (!key.empty())
       statuses_.reply_when_durable(request.id, [](const TransferStatus&) {});  // Indexes the key.
     if (original) {
-      return refuse_pull(*entry, {ReasonCode::kRefusedByNode,
-                                  fmt::format("it repeats pull {}, which has the same idempotency key",
-                                              to_string(original->id))});
+      refuse_pull(*entry, {ReasonCode::kRefusedByNode,
+                           fmt::format("it repeats pull {}, which has the same idempotency key",
+                                       to_string(original->id))});
+      return advance_stream(request.stream);
     }
   }
   if (!is_open_pull(*entry)) return;
@@ -242,8 +243,10 @@ void Inbox::handle_booking(const TransferId& id) {
   if (entry == nullptr || entry->is_closed() || replies_.find_reply(id) != nullptr ||
       entry->find_content() != nullptr || schedule_.get_booking(id).deadline_status == DeadlineStatus::kNone)
     return;
-  if (const auto reason = find_deadline_refusal(*entry->manifest, /*payload_bytes=*/1))
-    refuse_pull(*entry, *reason);
+  const std::optional<Reason> reason = find_deadline_refusal(*entry->manifest, /*payload_bytes=*/1);
+  if (!reason) return;
+  refuse_pull(*entry, *reason);
+  advance_stream(entry->manifest->stream);
 }
 
 std::optional<Reason> Inbox::find_deadline_refusal(const Manifest& request, std::uint64_t payload_bytes) {
