@@ -28,7 +28,10 @@ Sha256Digest select_expected_digest(const RunIndex& run, std::size_t row_index, 
       return *observed.replacement_sha256;
     if (const std::optional<TransferId> id = find_unanswered_attempt(run, observed, file)) {
       const auto event = std::ranges::find(run.trace, *id, [](const auto* entry) { return entry->event.id; });
-      if (event != run.trace.end() && (*event)->time > observed.replacement_time)
+      // A data set's pull is traced only from its ticket on, and a gateway's clock can be ahead.
+      if (event != run.trace.end() &&
+          std::min<Duration>((*event)->time, get_creation_time(*id) - run.observation.origin) >
+              observed.replacement_time)
         return *observed.replacement_sha256;
       for (const StatusPeriod& period : run.statuses) {
         if (period.status->id == *id && period.status->content) return period.status->content->sha256;

@@ -72,11 +72,14 @@ void FailureDetector::evaluate_entry(CustodyEntry& entry) {
     return handle_change_(entry);
   }
   const auto [search, is_new] = searches_.try_emplace(entry.id);
-  // A signal that preceded the manifest has no ranges, because their segment size was unknown.
-  const bool needs_audits = is_new || (entry.manifest && !search->second.has_manifest);
+  // A signal that preceded the manifest and every fragment has no ranges, because their segment size was
+  // unknown.
+  const bool needs_audits = is_new || (entry.manifest && !search->second.has_manifest) ||
+                            (entry.descriptor && !search->second.has_descriptor);
   for (const NodeId node : needs_audits ? peers_.list_other_ground_nodes() : std::vector<NodeId>())
     auditor_.request_audit(entry, node);
-  const CopySearch current{is_source_lost, entry.manifest.has_value(), explain_missing_ranges(entry)};
+  const CopySearch current{is_source_lost, entry.manifest.has_value(), entry.descriptor.has_value(),
+                           explain_missing_ranges(entry)};
   const bool has_failed = current.result && current.result->code == ReasonCode::kDataLost;
   // The copies of a published push are gone too, and only the log tells the two cases apart.
   if (has_failed && !is_catalog_current_()) return rescan_timer_.arm_after(kCatalogPollInterval);

@@ -33,6 +33,7 @@ class FailureDetector {
   struct CopySearch {
     bool is_source_lost = false;
     bool has_manifest = false;
+    bool has_descriptor = false;
     std::optional<Reason> result;
 
     bool operator==(const CopySearch&) const = default;
