@@ -97,3 +97,36 @@ Questions for separate machines:
 2. Does a power loss, which drops unsynced writes, lose anything that a satellite, station or gateway has acknowledged? A killed process keeps its page cache, so one machine cannot show that.
 
 The second question and the rate of one gateway need only a small cluster, which then grows for the first.
+
+### Method
+
+Each sender has 8 cores, a station and 8 satellites, 80 ms from the gateways, which have 8 cores too. Every eighth satellite has four times the traffic, and says so with `traffic_weight`.
+MinIO runs without parity on machines of 4 cores, each of which is one erasure set. Files have 100 to 200 MB and are incompressible. The load exceeds what the archive takes, and each client stops at 3 pending files for each unit of weight.
+
+```sh
+configure_fleet.py --orbital-count 160 --no-emulator --traffic-weights --downlink-mbps 1200 --mtu 9000 ...
+obt retention set --keep 2 --older-than 20s ...
+run_ingest.py --push-mbps 165 --duration 630 --hash-fraction 0.02 ...
+check_ingest.py --window 25 625 ...
+```
+
+`run_clients.py` could not make this load: it polls every gateway about every satellite. `run_ingest.py` follows only the satellite's events, and then reads each object's size, SHA-256 metadata and
+modification time from the bucket. It hashes 2% of them, since reading all would double the traffic. The time has a resolution of 1 s, so a swap within one second shows only in the sequence numbers.
+
+### First attempt: 26 Gbit/s
+
+| Gateways; store machines | Seconds | Gbit/s | For each gateway |
+|---|---|---|---|
+| 1; 4, on two different machines | 35; 40 | 2.57; 2.40 | |
+| 15; 40, three gateways killed for 30 s each | 600 | **26.2** | 1.75, or 70% of linear |
+| 15; 40, with erasure sets of four machines | 68 | 23.8 | 1.59 |
+
+All 14,196 pushes of the long run became visible in order. Retention deleted two before their client had inspected them, 20 s after their publication.
+
+No machine was busy: gateways used 2.2 to 3.4 of their cores, and stores 1.2 to 2.7, while the hosts withheld up to 3.1. Every gateway had a backlog of about 7 GB, so the store was the limit.
+All parts of a file go to one store machine, and a gateway has two or three files in flight, so a third of the machines idle while others have two files. I expected wider erasure sets to even that out.
+They were slower, because each part then waits for the slowest of four machines.
+
+**Retention fell minutes behind, and the store filled.** It deleted 71 files in the first minute, in which 1,200 were published. All gateways append to one deletion log, and each attempt listed the restore claims
+between its read of the log's end and its append. On 40 machines that listing took 0.5 to 2.6 s, against 0.1 s for a read. So one of 15 gateways won about every two seconds, and each got a turn every 10 to 70 s.
+A restore announces itself by an empty record, so a loser that finds only deletions before the new end now appends without another listing. One MinIO process lists in a millisecond, and had hidden this.
