@@ -130,3 +130,47 @@ They were slower, because each part then waits for the slowest of four machines.
 **Retention fell minutes behind, and the store filled.** It deleted 71 files in the first minute, in which 1,200 were published. All gateways append to one deletion log, and each attempt listed the restore claims
 between its read of the log's end and its append. On 40 machines that listing took 0.5 to 2.6 s, against 0.1 s for a read. So one of 15 gateways won about every two seconds, and each got a turn every 10 to 70 s.
 A restore announces itself by an empty record, so a loser that finds only deletions before the new end now appends without another listing. One MinIO process lists in a millisecond, and had hidden this.
+
+### Second attempt: 32.4 Gbit/s
+
+The same job ran on be69e2a9, with that change, 22 senders, 17 gateways and 64 store machines. It offered 39 Gbit/s, and retention spared files for 60 s. It is one run.
+
+| | |
+|---|---|
+| Visible in 600 s | **32.4 Gbit/s**, or 350 TB a day. The worst 30 s had 30.0. |
+| Of linear | **77%**, against a target of 85%: 1.91 for each gateway against 2.49 |
+| Faults | Three gateways were killed for 30 s each. The rate shows no dip. |
+| Accepted to visible, in this overload | p50 7.7 s; p99 84 s |
+| Retention | It kept up: 1,200 to 1,800 files a minute. The fullest store machine kept 6 GB free. |
+| Checked | 17,268 of 17,280 pushes became visible, in order and with the right size and digest; 339 were hashed. **The other 12, all of one satellite, did not.** |
+
+No gateway had a backlog now. The two slowest carried 1.35 each, and their hosts withheld 3.1 and 3.4 of their 8 cores; the six fastest carried 2.2 to 2.5. Weights follow a satellite's traffic, not a gateway's speed, and
+`gateway_slow` needs a factor of four. So a slow gateway's satellites wait, and the others offer no more than their share. The share of linear thus includes the machines' differences; the run does not separate them from the product's.
+
+**One satellite stalled.** A gateway was killed during `CompleteMultipartUpload`. MinIO, with two drives to a set and no parity, then had the upload on one drive only, and answered `SlowDownRead` to every completion,
+from two gateways, for the remaining ten minutes. Both listed `publication_blocked`, and the satellite kept its data.
+
+I first made a gateway abort and repeat an upload after four failed completions. Its test with a proxy passed. Then I rebuilt the real state on two local MinIO processes, by removing the upload from one drive:
+the abort gets the same 503, so that change would not have helped, and I dropped it. Giving the upload up without an abort is unsafe, since a paused gateway could still complete it after its sequence number has gone to another file.
+The sound way is to upload the same file again under the same intent, but a gateway that resolves an intent need not have the payload. It stays a known issue.
+
+### What 1.3 PB a day takes
+
+That is 120 Gbit/s. These follow from the second attempt's costs, and are not measured.
+
+| Part | Measured | At 120 Gbit/s |
+|---|---|---|
+| A gateway's CPU | 1.0 core at 1.95 Gbit/s, or 4.1 s/GB | 62 cores, so 2 on each of 32 gateways |
+| A gateway's disk | Each byte is written once | 470 MB/s on each of 32 |
+| A gateway's network | Each byte in and out once. The tunnels limit it to 2.5 Gbit/s here. | 3.75 Gbit/s each way on each of 32; with these tunnels, 63 gateways |
+| MinIO without parity | 0.6 cores at 0.5 Gbit/s | 145 cores, and 1,800 parts a second |
+| The deletion log | 1.5 records a second from 17 gateways | It is shared, and takes about one record in three round trips to the store. Records grow instead, up to 1,000 files. |
+
+### Power losses
+
+Four satellites, four stations and two gateways ran on five machines, with MinIO, the emulators and the clients on others. Every 6 s one machine or a whole role lost power, 27 times, under `run_clients.py --ground-orders --retention`.
+
+The first run (seed 11101, 1,533 submissions) lost, damaged and reordered nothing. By my error one gateway had no archive id, so four ground requests got no answer. It found two things:
+
+- **A gap in the wrong position.** After a satellite's restart, an abandoned pull used its sequence number before an earlier pull. Pulls now rank by ticket.
+- **The checker predated the partition.** A gateway omits a satellite's finished pulls while their owner is down, and says so in `warning`. The checker now accepts that, except in its last poll.
