@@ -139,12 +139,12 @@ The same job ran on be69e2a9, with that change, 22 senders, 17 gateways and 64 s
 |---|---|
 | Visible in 600 s | **32.4 Gbit/s**, or 350 TB a day. The worst 30 s had 30.0. |
 | Of linear | **77%**, against a target of 85%: 1.91 for each gateway against 2.49 |
-| Faults | Three gateways were killed for 30 s each. The rate shows no dip. |
+| Faults | Three gateways were killed for 30 s each. The slowest minute followed the second kill. |
 | Accepted to visible, in this overload | p50 7.7 s; p99 84 s |
 | Retention | It kept up: 1,200 to 1,800 files a minute. The fullest store machine kept 6 GB free. |
 | Checked | 17,268 of 17,280 pushes became visible, in order and with the right size and digest; 339 were hashed. **The other 12, all of one satellite, did not.** |
 
-No gateway had a backlog now. The two slowest carried 1.35 each, and their hosts withheld 3.1 and 3.4 of their 8 cores; the six fastest carried 2.2 to 2.5. Weights follow a satellite's traffic, not a gateway's speed, and
+No gateway's backlog exceeded about 4 GB now. The two slowest carried 1.35 and 1.39, and their hosts withheld 3.1 and 3.4 of their 8 cores; the five fastest carried 2.2 to 2.5. Weights follow a satellite's traffic, not a gateway's speed, and
 `gateway_slow` needs a factor of four. So a slow gateway's satellites wait, and the others offer no more than their share. The share of linear thus includes the machines' differences; the run does not separate them from the product's.
 
 **One satellite stalled.** A gateway was killed during `CompleteMultipartUpload`. MinIO, with two drives to a set and no parity, then had the upload on one drive only, and answered `SlowDownRead` to every completion,
