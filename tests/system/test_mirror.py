@@ -231,6 +231,8 @@ def test_mirror_follows_an_epoch_of_the_primary(cluster):
 
 
 def promote_with_kept_disks(cluster):
+    for name in set(GATEWAYS) & set(cluster.processes):
+        cluster.run_command(name, "events")  # Waits until its outcomes are durable.
     cluster.kill_nodes(*set(GATEWAYS) & set(cluster.processes))
     cluster.primary.stop_serving()
     cluster.mirror.resume_serving()
