@@ -113,6 +113,24 @@ jobs that write a configuration once, and jobs whose killed save left a temporar
 `restore()` before the process group now creates a temporary one from the `env://` variables. `torchrun` can keep its store across restarts, and its restart count differs between hosts, so the ranks
 agree on a new key prefix by a handshake. Lightning's own launcher and SLURM set no `RANK`; there each satellite still restores alone, and the first save compares the results.
 
+## The commit is held until the job has moved on
+
+An independent test found that the incomplete step above is a wrong answer: it is `latest`, another satellite restores it without an error, and retention can delete the last
+whole step for it. The job's failure does not help a launch that a scheduler starts elsewhere.
+
+| Option | Verdict |
+|---|---|
+| Push a conflicting file for that rank afterwards | Rejected by reading: the step is `latest` until that file arrives. |
+| Commit the whole directory at the optimizer step instead of failing | Not built. It needs a collective in an optimizer hook, or the protocol that was just removed. |
+| Capture at once, and hold only the commit point | Chosen. |
+
+`obt commit --hold` reads a FIFO that every rank of the disk has open. A rank checks the directory and closes its end at its next optimizer step, save or exit, or cancels. The
+commit process outlives a killed job, sees an empty input, looks for added files itself, and commits, so a killed first save is still archived. A rank that commits alone or exits waits 5 s
+for the others and then overrides them, because they may wait for it in a collective.
+
+The cost: the push begins one optimizer step later, or at the next save in a job without a `torch.optim` optimizer. A power loss or the kill of a whole container in that interval loses
+the checkpoint, which the drainer reports as interrupted. A file that the job adds after that step still leaves an incomplete step in the archive, and a failed job.
+
 ## Reused names: link, and copy only before an overwrite
 
 The starting design copied a reused name at each commit. Since the hook also runs before the save, it links instead, and replaces a file by a copy only if

@@ -1,5 +1,7 @@
 """Runs `obt commit`, one at a time, and holds the job only until the checkpoint is captured."""
 
+import contextlib
+import os
 import subprocess
 import threading
 import uuid
@@ -7,12 +9,14 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+from . import commit_hold
 from .client import ObtError, find_program, format_options, print_message
 from .files import Listing, list_files
 from .history import (
     LocalCheckpoint,
     StepLabel,
     get_status_log_path,
+    read_commit_statuses,
     read_newest_checkpoint,
     write_newest_checkpoint,
 )
@@ -49,7 +53,7 @@ def start_commit(
     method: Literal["link", "copy"] | None = None,
     is_weights_only: bool = False,
     members: Sequence[str] = (),
-    names_late_files: bool = True,
+    is_held: bool = False,
 ) -> None:
     """Returns once the job may delete `path`. With method=None, `obt commit` chooses by the name."""
     global _running_commit, _last_checkpoint
@@ -64,22 +68,27 @@ def start_commit(
         copy=method == "copy",
         keep_latest=settings.keep_latest,
         limit=settings.limit,
+        hold=is_held,
         json=True,
     )
     command += group_rank.format_options() if group_rank else []
-    with _lock:
+    with _lock, contextlib.ExitStack() as stack:
         wait_for_commit()
+        standard_input = subprocess.DEVNULL
+        if is_held:
+            standard_input = commit_hold.open_reader()
+            stack.callback(os.close, standard_input)
         if group_rank and not is_weights_only:
             label, rank = group_rank.label, group_rank.rank if group_rank.rank_count > 1 else None
             checkpoint = LocalCheckpoint(label, path, files, rank, commit_id, bool(members))
-            _last_checkpoint = checkpoint if names_late_files else None
+            _last_checkpoint = None if is_held else checkpoint  # late_files checks a held one.
             # A save ends after that of a signal handler which has interrupted it.
             newest = read_newest_checkpoint()
             if not newest or newest.label.run_id != label.run_id or newest.label < label:
                 write_newest_checkpoint(checkpoint)
         # The new session keeps a signal to the job's process group from ending the commit.
         process = subprocess.Popen(
-            command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, start_new_session=True
+            command, stdin=standard_input, stdout=subprocess.PIPE, start_new_session=True
         )
         _running_commit = process
         assert process.stdout is not None
@@ -110,7 +119,12 @@ def report_last_checkpoint() -> None:
 def report_late_files(checkpoint: LocalCheckpoint | None) -> None:
     if not checkpoint or not checkpoint.commit_id or checkpoint.has_other_files:
         return
-    if late_names := sorted(list_files(checkpoint.path).keys() - checkpoint.files.keys()):
+    if read_commit_statuses().get(checkpoint.commit_id) == commit_hold.CANCELED_STATUS:
+        print_message(
+            f"{checkpoint.path} is not committed, because the job continued it after its DCP save; write the "
+            "whole checkpoint inside `with obt.checkpoint(path):`"
+        )
+    elif late_names := sorted(list_files(checkpoint.path).keys() - checkpoint.files.keys()):
         print_message(
             f"the archive lacks {', '.join(late_names)}, which the job added to {checkpoint.path} after its "
             "commit; to include them, write the whole checkpoint inside `with obt.checkpoint(path):`"

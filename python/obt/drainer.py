@@ -8,6 +8,7 @@ import subprocess
 import threading
 
 from .client import print_message
+from .commit_hold import CANCELED_STATUS
 from .committer import report_late_files
 from .history import read_commit_statuses, read_newest_checkpoint
 from .ranks import get_global_rank, has_job_crashed
@@ -65,7 +66,8 @@ class Drainer:
                 "the job has committed no checkpoint; "
                 "if it saves without Trainer, Lightning or DCP, add `with obt.checkpoint(path):`"
             )
-        if failure_count := len(statuses) - statuses.count("0"):
+        # The rank that cancels a commit sets its own exit status, unless the job commits that path again.
+        if failure_count := len(statuses) - statuses.count("0") - statuses.count(CANCELED_STATUS):
             print_message(f"{failure_count} of the job's {len(statuses)} commits have failed")
         if self._status != 0:
             command = shlex.join(settings.build_drain_command(once=True))

@@ -1,10 +1,11 @@
-"""Fails a job that continues a checkpoint after the DCP save which has committed it."""
+"""Fails a job that continues a checkpoint after its DCP save, and cancels that commit if it is held."""
 
 import dataclasses
 import os
 from pathlib import Path
 from typing import NoReturn
 
+from . import commit_hold
 from .client import ObtError, print_message
 from .files import FileVersion, Listing, find_written_files, list_children, list_files, list_open_output_files
 from .history import StepLabel, read_newest_checkpoint, read_record, write_newest_checkpoint, write_record
@@ -26,6 +27,7 @@ class _Commit:
 _commits: dict[Path, _Commit] = {}  # This launch's, by directory.
 _last_path: Path | None = None
 _last_descriptor: int | None = None  # It follows a rename of _last_path.
+_is_last_commit_held = False
 _has_incomplete_commit = False
 _reported_sibling_names: set[str] = set()
 os.register_at_fork(after_in_child=_commits.clear)
@@ -38,10 +40,11 @@ def write_commit_record(label: StepLabel, files: Listing) -> None:
 
 def track_commit(path: Path, descriptor: int, files_before: Listing) -> None:
     """Every rank calls this after a successful save, and passes the ownership of the `descriptor` of path."""
-    global _last_path, _last_descriptor
+    global _last_path, _last_descriptor, _is_last_commit_held
     if _last_descriptor is not None:
         os.close(_last_descriptor)
     _last_path, _last_descriptor = path, descriptor
+    _is_last_commit_held = True
     label, versions = read_record(_RECORD_NAME)
     files = {name: FileVersion(*version) for name, version in versions.items()}
     launch_time_ns = get_settings().launch_time_ns
@@ -50,6 +53,20 @@ def track_commit(path: Path, descriptor: int, files_before: Listing) -> None:
     if previous := _commits.get(path):  # A file that follows async_save() may have missed only this commit.
         names -= previous.files.keys() - previous.rewritable_names
     _commits[path] = _Commit(StepLabel(*label), files, names)
+
+
+def release_last_commit(is_checked: bool = False) -> None:
+    """Lets the last checkpoint reach the archive, unless the job has continued it.
+
+    After check_last_commit(), pass is_checked=True: other ranks may already write the next checkpoint.
+    """
+    global _is_last_commit_held
+    if _is_last_commit_held:
+        _is_last_commit_held = False
+        _follow_rename()
+        if not is_checked and _last_path in _commits and _find_late_names(_last_path, may_be_rewritten=True):
+            commit_hold.release_hold(cancels_commit=True)
+        commit_hold.release_hold()
 
 
 def forget_commit(path: Path) -> None:
@@ -63,6 +80,8 @@ def raise_incomplete_commit(path: Path, cause: str) -> NoReturn:
     """The job's exit status is not 0, even if it catches the error."""
     global _has_incomplete_commit
     _has_incomplete_commit = True
+    if path == _last_path and _is_last_commit_held:
+        commit_hold.release_hold(cancels_commit=True)
     commit = _commits.pop(path, None)
     step = f"{commit.label.format_path(get_settings().stream)} ({path})" if commit else path
     raise ObtError(f"{step} is incomplete: {cause}; {REMEDY}")
@@ -82,16 +101,18 @@ def _follow_rename() -> None:
     _last_path = path
 
 
-def _check_directory(path: Path, may_be_rewritten: bool) -> None:
+def _find_late_names(path: Path, may_be_rewritten: bool) -> set[str]:
     commit = _commits[path]
     files = list_files(path)
     names = set(find_written_files(commit.files, files))
     if commit.files and len(names) == len(files):  # The job has deleted or replaced the checkpoint.
-        return
-    if names := names - commit.rewritable_names if may_be_rewritten else names:
-        raise_incomplete_commit(
-            path, f"the job wrote {', '.join(sorted(names))} after the DCP save that committed it"
-        )
+        return set()
+    return names - commit.rewritable_names if may_be_rewritten else names
+
+
+def _check_directory(path: Path, may_be_rewritten: bool) -> None:
+    if names := _find_late_names(path, may_be_rewritten):
+        raise_incomplete_commit(path, f"the job wrote {', '.join(sorted(names))} after the DCP save")
 
 
 def check_last_commit(next_path: Path | None = None) -> None:
@@ -111,6 +132,7 @@ def check_all_commits() -> bool:
             _check_directory(path, may_be_rewritten=has_job_crashed())
         except ObtError as error:
             print_message(str(error))
+    release_last_commit(is_checked=True)
     return not _has_incomplete_commit
 
 

@@ -11,6 +11,7 @@ from concurrent.futures import Future
 from pathlib import Path
 from typing import Literal
 
+from . import commit_hold
 from .client import ObtError, StrPath
 from .committer import GroupRank, log_failed_commit, report_last_checkpoint, start_commit, wait_for_commit
 from .disks import Disk, read_rank_state, select_members, split_by_disk
@@ -31,7 +32,7 @@ from .history import (
     write_last_label,
     write_newest_checkpoint,
 )
-from .late_files import forget_commit
+from .late_files import forget_commit, release_last_commit
 from .ranks import Ranks, get_distributed, get_global_rank, get_world_size
 from .settings import get_settings
 
@@ -55,7 +56,7 @@ class Save:
         job_step: int | None = None,
         is_weights_only: bool = False,
         should_commit: bool = True,
-        names_late_files: bool = True,
+        is_held: bool = False,
     ) -> None:
         self.path = to_local_path(path)
         # Set it before finish() if the files are not yet written then. Only rank 0 may write them.
@@ -64,7 +65,7 @@ class Save:
         self._ranks = ranks
         self._is_weights_only = is_weights_only
         self._should_commit = should_commit
-        self._names_late_files = names_late_files
+        self._is_held = is_held
         self._rank = get_global_rank()
         self._disks: list[Disk] = []
         self._files_before: Listing = {}
@@ -228,7 +229,7 @@ class Save:
                 method,
                 self._is_weights_only,
                 self._child_names,
-                self._names_late_files,
+                self._is_held,
             )
 
     def _create_group_rank(self, member_ranks: list[int]) -> GroupRank | None:
@@ -283,6 +284,8 @@ def wait_for_background_save() -> None:
 
 def wait_for_previous_save() -> None:
     wait_for_background_save()
+    release_last_commit()
+    commit_hold.wait_for_release()
     wait_for_commit()
 
 
@@ -321,6 +324,7 @@ def commit_on_success(save: Save) -> Iterator[None]:
         yield
         return
     wait_for_background_save()
+    release_last_commit()
     forget_commit(save.path)
     save.begin()
     with report_exit_during_save(save.path):

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from job_support import FRAMEWORK_PYTHON, JOBS, hash_files, requires_frameworks
-from lab_support import REPOSITORY, find_free_port
+from lab_support import REPOSITORY, find_free_port, wait_until
 
 pytestmark = requires_frameworks
 
@@ -132,12 +132,12 @@ def test_part_of_a_checkpoint_is_never_committed(fleet):
     assert {"rank1.txt", "model/.metadata", "loader1/.metadata"} <= files.keys()
 
 
-def test_dcp_save_commits_its_directory_and_fails_a_job_that_continues_it(fleet):
+def test_job_that_continues_a_dcp_checkpoint_fails_and_cancels_its_commit(fleet):
     output = fleet.start_ranks("checkpoint_parts_job.py").wait(expected_status=1)
     fleet.drain_outbox()  # torchrun ends the draining rank when the other has failed.
 
     errors = re.findall(r"ERROR (\S+) rank=0: groups/run/\d+@\w+ \S+ is incomplete: (.*?);", output)
-    late_file_error = "the job wrote late after the DCP save that committed it"
+    late_file_error = "the job wrote late after the DCP save"
     directory = fleet.get_job_directory()
     assert errors == [
         ("optimizer_step", late_file_error),
@@ -154,14 +154,9 @@ def test_dcp_save_commits_its_directory_and_fails_a_job_that_continues_it(fleet)
     assert [(path.name, {child.name for child in path.iterdir()}) for path in paths] == [
         ("step-1", dcp_names | {"early"}),
         ("best", dcp_names),
-        ("step-2", dcp_names),
-        ("step-3.tmp", dcp_names),
-        ("step-4", {"early", "model"}),
-        ("model", dcp_names),
         *[("last", dcp_names | {"early"})] * 2,
-        ("last", dcp_names | {"early", "late"}),
     ]
-    assert [(path / "early").read_text() for path in paths[-3:-1]] == ["1", "2"]
+    assert [(path / "early").read_text() for path in paths[-2:]] == ["1", "2"]
 
 
 def test_dcp_save_from_which_a_signal_handler_exits_is_not_committed(fleet):
@@ -250,10 +245,75 @@ def test_optimizer_step_and_own_files_during_an_asynchronous_save_to_a_reused_na
     assert [(path / "step").read_text() for path in fleet.list_archive()] == ["1", "2"]
 
 
-def test_next_launch_names_a_late_file_of_a_killed_job(fleet):
+@pytest.mark.parametrize(
+    "continuation",
+    [
+        "torch.save(2, 'step-2/extra.pt'); optimizer.step()",
+        "torch.save(2, 'step-2/extra.pt')",
+        "dcp.save({'optimizer': torch.ones(1)}, checkpoint_id='step-2/optimizer')",
+    ],
+    ids=["optimizer_step", "exit", "second_part"],
+)
+def test_restore_skips_a_dcp_checkpoint_that_its_job_has_continued(fleet, continuation):
+    source = f"""
+        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))])
+        dcp.save(state, checkpoint_id="step-1/model")
+        optimizer.step()
+        while not pathlib.Path(".obt/sat-01/run/.job/commits.log").read_text():
+            time.sleep(0.05)  # The commit needs neither another save nor the exit.
+        dcp.save(state, checkpoint_id="step-2/model")
+        {continuation}
+    """
+    job = fleet.start_script(f"        import time{DCP_PRELUDE}{source}", python=FRAMEWORK_PYTHON)
+    assert "step-2 is not committed" in job.wait(expected_status=1)
+    assert fleet.list_archived_names() == ["step-1"]
+    for node in "sat-01", "sat-02":
+        output = fleet.start_script("obt.restore()", node=node).wait()
+        assert re.search("resuming from .*/step-1$", output, re.MULTILINE), output
+
+
+def test_commit_by_rank_0_replaces_a_continued_dcp_checkpoint_and_overrides_a_waiting_rank(fleet, tmp_path):
+    (tmp_path / "job.py").write_text(
+        "import obt, shutil, torch, torch.distributed as dist, torch.distributed.checkpoint as dcp\n"
+        "dist.init_process_group('gloo')\n"
+        "dcp.save({'weights': torch.ones(1)}, checkpoint_id='step-1')\n"
+        "if dist.get_rank() == 0:\n"
+        "    torch.save(1, 'step-1/extra.pt')\n"
+        "    obt.commit('step-1')\n"
+        "    shutil.rmtree('step-1')\n"
+        "dist.barrier()\n"
+        "dcp.save({'weights': torch.ones(1)}, checkpoint_id='step-3')\n"
+        "if dist.get_rank() == 0:\n"
+        "    torch.save(1, 'model.pt')\n"
+        "    obt.commit('model.pt', weights_only=True)\n"
+        "dist.barrier()\n"
+        "dist.destroy_process_group()\n"
+    )
+    fleet.start_ranks(tmp_path / "job.py").wait()
+    assert fleet.list_archived_names() == ["step-1", "step-3", "weights-only-model.pt"]
+    assert "extra.pt" in hash_files(fleet.list_archive()[0])
+
+
+def test_late_file_of_a_killed_job_cancels_its_commit(fleet):
     source = "        dcp.save(state, checkpoint_id='step-1'); open('step-1/late', 'w'); os._exit(0)"
     fleet.start_script(DCP_PRELUDE + source, python=FRAMEWORK_PYTHON).wait()
-    assert "the archive lacks late" in fleet.start_script("").wait()
+    wait_until(lambda: (fleet.get_job_directory() / ".obt/sat-01/run/.job/commits.log").read_text())
+    output = fleet.start_script("obt.restore()").wait()
+    assert "step-1 is not committed" in output and "there is no checkpoint" in output
+    assert fleet.list_archived_names() == []
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="the optimizer step releases the commit")
+def test_no_archived_step_lacks_a_file_that_follows_the_next_optimizer_step(fleet):
+    source = """
+        dcp.save(state, checkpoint_id="step-1")
+        torch.optim.SGD([torch.nn.Parameter(torch.ones(1))]).step()
+        pathlib.Path("step-1/late").touch()
+    """
+    output = fleet.start_script(DCP_PRELUDE + source, python=FRAMEWORK_PYTHON).wait(expected_status=1)
+    assert "is incomplete: the job wrote late" in output
+    for path in fleet.list_archive():
+        (path / "late").read_bytes()
 
 
 def test_renamed_dcp_checkpoint_is_restored_in_place_and_a_file_beside_it_is_named_once(fleet):

@@ -231,6 +231,24 @@ def test_bad_input_names_its_cause_and_commits_nothing(cluster, tmp_path, outbox
     assert "belongs to the stream s" in drain_outbox(cluster, outbox, stream="t", expected_status=2).stderr
 
 
+@pytest.mark.parametrize(
+    ("decision", "adds_file", "is_committed"),
+    [("", False, True), ("", True, False), ("cc", True, True), ("y", True, True), ("cn", False, False)],
+)
+def test_held_commit_waits_for_standard_input(tmp_path, outbox, decision, adds_file, is_committed):
+    write_checkpoint(tmp_path / "step-1")
+    with start_obt(
+        "commit", tmp_path / "step-1", "--outbox", outbox, "--hold", stdin=subprocess.PIPE
+    ) as commit:
+        assert commit.stdout.readline().startswith("captured")
+        assert list_entries(outbox) == [("step-1", "committing")]
+        if adds_file:
+            (tmp_path / "step-1/late").touch()
+        commit.communicate(decision)
+    assert commit.returncode == (0 if is_committed else 5)
+    assert list_entries(outbox) == [("step-1", "committed")] * is_committed
+
+
 @pytest.mark.parametrize("seed", [1, 2])
 def test_random_kills_of_writers_drainers_and_the_node_lose_and_repeat_nothing(
     cluster, tmp_path, outbox, seed

@@ -1,6 +1,7 @@
 """PyTorch Distributed Checkpoint. Every save ends in _save_state_dict(), in some thread or process.
 
-That call commits the checkpoint's directory, before dcp.save() returns or async_save()'s future completes.
+That call captures the checkpoint's directory, before dcp.save() returns or async_save()'s future completes.
+The commit is held until the next optimizer step, the next save, or the end of the job.
 """
 
 import contextlib
@@ -15,7 +16,7 @@ from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
 
-from .. import late_files, saves
+from .. import commit_hold, late_files, saves
 from ..client import ObtError
 from ..committer import log_failed_commit
 from ..files import Listing, list_files, to_local_path
@@ -43,7 +44,7 @@ _has_unchecked_commit = False
 
 class _DcpSave(saves.Save):
     def __init__(self, path: Path, ranks: Ranks, writer: object) -> None:
-        super().__init__(_find_checkpoint_path(path), ranks, names_late_files=False)
+        super().__init__(_find_checkpoint_path(path), ranks, is_held=True)
         self._data_directory = (
             path if type(writer) is sys.modules[_FILE_SYSTEM_MODULE].FileSystemWriter else None
         )
@@ -123,6 +124,7 @@ def _handle_optimizer_step(*_: object) -> None:
     if _has_unchecked_commit:
         _has_unchecked_commit = False
         late_files.check_last_commit()
+        late_files.release_last_commit(is_checked=True)
 
 
 def _continues_previous_save(path: Path, state_keys: set[object]) -> bool:
@@ -148,11 +150,14 @@ def _admit_save(path: Path, arguments: Arguments) -> _EndHandler:
     saves.wait_for_background_save()  # Its writer may use the process group.
     checkpoint_path = _find_checkpoint_path(path)
     _has_unchecked_commit = False  # This save may overwrite it while the optimizer runs.
+    commit_hold.unlink_fifo()
     ranks.run_step(lambda: late_files.check_last_commit(checkpoint_path))
     if all(ranks.gather_values(_continues_previous_save(path, state_keys))) and _current_step_save:
         late_files.raise_incomplete_commit(
             _find_checkpoint_path(_current_step_save[0]), f"{path} is a second DCP save of that step"
         )
+    late_files.release_last_commit(is_checked=True)
+    commit_hold.begin_hold()
     _register_optimizer_hook()
     _current_step_save = path, state_keys
     checkpoint_path.mkdir(parents=True, exist_ok=True)
@@ -164,6 +169,8 @@ def _end_save(path: Path, descriptor: int, files_before: Listing, error: BaseExc
     global _current_step_save, _has_unchecked_commit
     if error:
         os.close(descriptor)
+        late_files.release_last_commit()
+        commit_hold.release_hold()
         late_files.forget_commit(path)
         _current_step_save = None
         # The job may ignore a future, or exit with 0 in a signal handler.
@@ -178,6 +185,7 @@ def _write_and_commit(original: Original, path: Path, arguments: Arguments) -> A
     save.begin()
     with saves.enclose_saves(path):
         metadata = original()
+    late_files.release_last_commit()  # A signal handler may have saved meanwhile.
     save.finish()
     return metadata
 

@@ -63,6 +63,7 @@ for step in "12":
         write_file("last/early", step)
         dcp.async_save(model_state, checkpoint_id="last").result()
 with print_error("next_save"):
+    dcp.save(model_state, checkpoint_id="last")
     write_file("last/late")
     dcp.save(model_state, checkpoint_id="last")
 

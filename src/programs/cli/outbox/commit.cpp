@@ -54,6 +54,17 @@ std::vector<TarEntry> list_source(FileSystem& file_system, const CommitRequest& 
   return entries;
 }
 
+std::optional<std::string> find_added_entry(FileSystem& file_system, const CommitRequest& request,
+                                            const std::vector<TarEntry>& captured_entries) try {
+  std::set<std::string> captured_paths;
+  for (const TarEntry& entry : captured_entries) captured_paths.insert(entry.path);
+  for (const TarEntry& entry : list_source(file_system, request))
+    if (!captured_paths.contains(entry.path)) return entry.path;
+  return std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;  // The job may have renamed or deleted the source.
+}
+
 Path append_relative_path(const Path& root, const std::string& relative_path) {
   return relative_path.empty() ? root : root / relative_path;
 }
@@ -193,7 +204,10 @@ std::optional<OutboxEntry> try_commit(CheckpointOutbox& outbox, CommitRequest re
     for (const TarEntry& entry : source_entries) capture.add_entry(entry, should_copy);
     if (list_source(file_system, request) != source_entries) throw_source_changed(request.source_path);
     request.handle_capture(reservation->entry);
-    outbox.seal_entry(*reservation, [&] { capture.verify_links(); });
+    outbox.seal_entry(*reservation, [&] {
+      capture.verify_links();
+      request.confirm_commit([&] { return find_added_entry(file_system, request, source_entries); });
+    });
   } catch (const std::exception&) {
     try {
       outbox.cancel_reservation(*reservation);

@@ -12,6 +12,9 @@ enum class CaptureMode {
   kCopy,
 };
 
+// Returns a path below the source that the capture lacks.
+using AddedEntryFinder = std::function<std::optional<std::string>()>;
+
 struct CommitRequest {
   Path source_path;
   std::string name;                       // Default: the last component of source_path.
@@ -23,6 +26,8 @@ struct CommitRequest {
   std::optional<GroupMember> group_member;
   // Called between the phases, when the job may delete the source. It may throw to cancel the commit.
   std::function<void(const OutboxEntry&)> handle_capture = [](const OutboxEntry&) {};
+  // Called once the checksum is computed, before the entry is committed. It may throw too.
+  std::function<void(const AddedEntryFinder&)> confirm_commit = [](const AddedEntryFinder&) {};
 };
 
 // Returns the entry once it is durable, or nullopt at once if the outbox is full. If it throws, nothing is

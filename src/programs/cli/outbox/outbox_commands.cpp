@@ -18,6 +18,7 @@ struct CommitOptions {
   Path outbox_directory;
   bool should_copy = false;
   bool should_link = false;
+  bool should_hold = false;
   std::string limit;
   std::string timeout;
 };
@@ -26,6 +27,22 @@ struct OutboxCommandOptions {
   Path directory;
   std::uint64_t index = 0;
 };
+
+struct CanceledCommitError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Each of the job's processes writes `c` once it has checked the source, so a kill leaves no byte.
+void wait_for_commit_decision(const AddedEntryFinder& find_added_entry) {
+  bool is_checked = false;
+  for (int byte = std::getchar(); byte != EOF; byte = std::getchar()) {
+    if (byte == 'n') throw CanceledCommitError("the job has canceled its commit");
+    if (byte == 'y') return;
+    is_checked = true;
+  }
+  if (const std::optional<std::string> path = is_checked ? std::nullopt : find_added_entry())
+    throw CanceledCommitError(fmt::format("the job added {} after the capture", *path));
+}
 
 Json describe_entry_fields(const OutboxEntry& entry) {
   Json fields{{"index", entry.index}, {"name", entry.record.name}, {"size_bytes", entry.record.size_bytes}};
@@ -39,7 +56,7 @@ void print_commit_event(bool use_json, std::string_view event, const OutboxEntry
   print_progress(use_json, document, fmt::format("{} {}\n", event, describe_entry(entry)));
 }
 
-ExitStatus run_commit(const GlobalOptions& global_options, const CommitOptions& options) {
+ExitStatus run_commit(const GlobalOptions& global_options, const CommitOptions& options) try {
   if (options.should_copy && options.should_link) throw UsageError("--copy and --link exclude each other");
   if (options.request.source_path.empty() || options.outbox_directory.empty())
     throw UsageError("the path and --outbox must not be empty");
@@ -51,6 +68,7 @@ ExitStatus run_commit(const GlobalOptions& global_options, const CommitOptions& 
   if (options.should_link) request.capture_mode = CaptureMode::kLink;
   if (!options.limit.empty()) request.limit_bytes = parse_option("--limit", options.limit, parse_byte_size);
   request.handle_capture = std::bind_front(print_event, "captured");
+  if (options.should_hold) request.confirm_commit = wait_for_commit_decision;
   const MonotonicTime deadline =
       options.timeout.empty()
           ? MonotonicTime::max()
@@ -80,6 +98,9 @@ ExitStatus run_commit(const GlobalOptions& global_options, const CommitOptions& 
     fmt::print(stderr, "obt: older entries are not superseded: {}\n", error.what());
   }
   return ExitStatus::kSuccess;
+} catch (const CanceledCommitError& error) {
+  fmt::print(stderr, "obt: {} is not committed: {}\n", options.request.source_path.string(), error.what());
+  return ExitStatus::kAbandonedOrFailed;
 }
 
 ExitStatus run_outbox_list(const GlobalOptions& global_options, const OutboxCommandOptions& options) {
@@ -140,6 +161,9 @@ void register_commit_command(Command root) {
       .set_value_name("NAME");
   command.add_flag("--copy", &options.should_copy, "Copy the files, because the job will overwrite them");
   command.add_flag("--link", &options.should_link, "Link the files even if the name seems to be reused");
+  command.add_flag("--hold", &options.should_hold,
+                   "After the capture, wait for `y` or the end of standard input. `n` cancels with status 5, "
+                   "and so does an added file if the input is empty");
   command
       .add_option("--limit", &options.limit,
                   "Wait while the outbox would exceed this (default: the free space)")
