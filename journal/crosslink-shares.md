@@ -67,6 +67,8 @@ The random fleets 1 to 32 were used for tuning. Of 101 to 132, one (111) led to 
 
 ## What stands in the way
 
+[crosslink-handovers.md](crosslink-handovers.md) continues from here.
+
 **Time compression.** Dawn-dusk, 3 hours, waits 5.6, 5.0 and 4.7 minutes at 100, 50 and 25 times true speed. The ideal is 3.4, and the fluid model within 24 hops, with the downlink's loss on the crosslinks, 4.4.
 
 **Dawn-dusk over 12 hours** waits 10.9 minutes against a target of 8. That fluid model gives 7.3. In two periods the pushes exceed the passes' capacity, and the queue multiplies every loss of

@@ -87,6 +87,41 @@ A file of 1 GB arrived intact from a satellite of 0.4.0 at a new station, and th
 - **On tmpfs** the station's writes limit the rate: the sender had finished early, and up to 0.9 GiB waited for them.
 - No idle machine with AVX-512 was available. Its AES-GCM takes a fifth of the time.
 
+## With payload encryption
+
+`benchmarks/end_rates.py --cases slow_link lossy_link link link_10_cores --station-on-disk --gigabytes 4`, in three alternating runs on an idle AMD EPYC. Release 0.4.0 encrypts no payload.
+
+| Case | 0.4.0 | Now | Target |
+|---|---|---|---|
+| 1,200 Mbit/s: efficiency | 0.96; 0.97; 0.97 | 0.97; 0.97; 0.96 | 0.965 |
+| Its CPU s/GB of sender and station | 3.6; 3.4; 3.8 | 2.8; 3.1; 3.0 | 4.2 |
+| 10 Gbit/s, 5% loss: efficiency | 0.58; 0.56; 0.47 | 0.95; **0.93**; **0.89** | 0.94 |
+| The same onto tmpfs, with a scratch script | | 0.971; **0.935**; 0.954 | 0.94 |
+| No emulator, 5 and 6 cores, over one UDP flow | 0.21; 0.18; 0.21 | **0.38; 0.36; 0.30** | 0.55 |
+| No emulator, 10 cores each, Gbit/s | 9.0; 10.2; 9.3 | **20.6; 17.6; 17.4** | 25 |
+
+Timers in the send loop then separated the two candidates above. Only one such run had no stolen CPU time. It reached 14.1 Gbit/s, with 10 cores at each end and no AVX-512.
+
+| Serial stage | Busy | Its limit, Gbit/s |
+|---|---|---|
+| The send calls | 79% | 18 |
+| The sender's link thread | 69% | 20 |
+| The station's link thread | 58% | 24 |
+| The receive calls | 50% | 28 |
+
+- **The limit is the serial send call**, and three more serial stages follow closely. It takes three times as long as in one bare UDP flow, probably because another core has written its data.
+  So 25 Gbit/s on this processor needs several sessions for one contact. On the AVX-512 machine, under load, the same stages were 33%, 27%, 21% and 20% busy at 13.6 Gbit/s.
+- **The sender's limit of 40 MiB is not the cause.** It stopped the sender for at most 1% of the time, in every run.
+- **For 19% of the time the sender had no bundle**, because its reads were late. With a payload key, the read threads take 0.7 to 0.9 s/GB. Up to 16 of them start at once, and the sender's threads then
+  wait for a core for 1.1 to 1.3 s in each second. That is the likely cost of the key.
+- **At 10 Gbit/s** the emulator's one core is 70 to 81% busy, and the station's writes to tmpfs, which are serial, 78%. The sender's link thread has 36%.
+
+| Attempt | Result |
+|---|---|
+| 30 ms more than the 40 MiB | No effect that the runs could show. |
+| Two to four read threads | The wait for a core fell by half or more. The rate's change was within the noise of a host that withheld 1 to 2 cores, and a disk with a high latency needs the threads. Not kept. |
+| A time slice of 0.3 ms for the link's threads (`sched_setattr`) | At 10 Gbit/s on a loaded machine: 0.83, 0.57 and 0.79, against 0.99, 0.79 and 0.85 without. Not kept. |
+
 ## Wrong guesses
 
 - 9% of the receiver was one `std::swap` of a link with itself. The instruction only waited for the previous packet's stores; most of that time moved to the next load.
