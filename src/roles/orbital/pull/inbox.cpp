@@ -390,8 +390,11 @@ void Inbox::update_pull(CustodyEntry& entry) {
               .refetch_nonce = verification_failures_.get(entry.id).refetch_nonce});
   waiting_streams_.set_membership(request.stream, queue_.find_first_unordered(request.stream) != nullptr);
   const bool lacks_secret = request.encryption && !entry.payload_secret;
-  unavailable_ids_.set_membership(entry.id,
-                                  failure ? failure->code != ReasonCode::kContentInvalid : lacks_secret);
+  // If the store has lost the ticket, the archive's later replies have lower revisions than the one here.
+  const bool may_miss_reply = is_active && !awaits_ticket(request) && entry.find_content() == nullptr &&
+                              replies_.find_reply(entry.id) != nullptr;
+  unavailable_ids_.set_membership(
+      entry.id, failure ? failure->code != ReasonCode::kContentInvalid : lacks_secret || may_miss_reply);
   bases_.update_pull(request);
   if (!awaits_ticket(request)) {
     Manifest file = request;

@@ -118,7 +118,8 @@ class Inbox final : private PublisherClient {
   std::map<TransferId, Reason> failures_;
   EntryTable<VerificationFailure> verification_failures_{ledger_};
   RoundRobinSet<std::string> waiting_streams_;  // Those with a pull that awaits a ticket.
-  RoundRobinSet<TransferId> unavailable_ids_;   // The archive lacks their objects, or cannot read them.
+  RoundRobinSet<TransferId>
+      unavailable_ids_;  // They lack a content or a secret, or the archive cannot read them.
 };
 
 }  // namespace obt
