@@ -1,13 +1,28 @@
 # Sweeps of simulator seeds
 
-The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with checkpoints, and none in 100 seeds for each pair of fault kinds.
-**It has not been shown.** Besides [the kinds found since 67defd8a](#since-67defd8a), these are open, each with a test that is expected to fail:
+The target for 0.5.0 is 100,000 fresh seeds in which each kind of failure is traced. About 1 of 4,000 seeds failed while 0.5.0 was prepared, nearly always
+with a new kind, so expect a sweep of that size to find kinds that are not listed here.
 
-- [A replaced shard is collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md): 1 of the 58,843 seeds of fc468c4, and 1 of 103,000 of 4751058.
-- [A pull on a disk that returns follows a later pull](bugs/pull-of-returned-disk-is-overtaken.md). The checker excuses it, so the table does not count it.
-- [A deleted file returns after the loss of its record and of the gateway's disk](bugs/deletion-lost-with-record-and-gateway.md), within the limit `forgotten_fact`.
-- [The bases of forgotten pushes remain](bugs/bases-of-forgotten-pushes-remain.md), within the same limit.
-- [A station with less than 256 KiB can refuse a second copy](bugs/last-pinnable-segment-is-unused.md).
+## Open now
+
+None of these loses a file. Each failed 1 of about 100,000 seeds. Each has a minimized history in [open-histories/](open-histories/), but no test,
+because any change of timing can hide it. Replay one with `--seeds 1..100`.
+
+| First violation | History, and its seed | Cause |
+|---|---|---|
+| `reports it visible ..., but archive-N reports it refused` | `delivered_pull_is_refused_after_restore`, 119006192 | **Product.** A pull is delivered and released. The store then loses its ticket and outcome, and every gateway is rolled back or wiped. The ground refuses it as `out_of_order`. The node has released the pull, so it never corrects that. |
+| The same | `former_owner_keeps_refusal`, 117000000 with `--faults store_unmount,damaged_record` | **Product.** A gateway refuses a pull whose ticket is lost, and unloads its node. The owner later logs that it was delivered. The first gateway's catalog keeps the refusal; `FleetReader::merge_lookups` prefers the owner's answer. |
+| `lists the false problem gateway_slow (... its congested link ...)` | `shared_backhaul_causes_handover`, 124007339 | **Product.** Without any fault, two gateways send pulls over one station's backhaul with the compact protocol. One gets a fifth of the other's rate, and hands its nodes over for 60 s. Why their shares differ was not traced. |
+| `released its copy of a transfer that is neither visible nor abandoned` | `unmirrored_push_loses_every_copy`, 1115002804 | **Checker.** A promoted mirror lacks a push, its spilled ranges were in the primary, and its satellite loses its disk. It is `failed` as missing, within `destroyed_copies`. The checker treats it as never published. **The same message is a real loss if the release preceded the promotion**, as in 119002428 below. |
+| `became visible before row N was visible or abandoned`, of a pull | `forgotten_pull_returns_with_disk`, 120001395 | **Checker.** A pull is lost with its disk, and its stream continues. The store and the gateway forget the later pull, and the first disk returns. That is `forgotten_fact`. |
+| The same, of a push | `forgotten_abandonment`, 123003350 | **Checker.** A push is abandoned, and its successor appears. The records expire, the gateway is wiped and the satellite is rolled back, so both are published again, in order. That is `forgotten_fact`. |
+
+These two have a test that is expected to fail:
+
+- `the store has no shard payload`: [a replaced shard is collected after a rollback of both the store and its gateway](bugs/shard-collected-during-unnoticed-restore.md).
+- `has not rebuilt a second copy`: [a station with less than 256 KiB can refuse one](bugs/last-pinnable-segment-is-unused.md).
+
+## Sweeps
 
 | Code | Seeds | Runs | Failures |
 |---|---|---|---|
@@ -47,21 +62,41 @@ The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with 
 | The same | `--faults` with restores and disk losses, from 93,000,000 | 1,000 | 1 |
 | 341929f1 | The same, from 98,000,000 | 400 | 1 |
 | 341929f1 | From 99,000,000 | 3,600 | 2 |
+| 3e707c28 to 7974773b | From 111,000,000 to 124,009,999, in ten ranges | 67,000 | 12 |
+| The same | With checkpoints | 10,000 | 2 |
+| The same | With crosslinks | 4,500 | 5 |
+| The same | With shared pulls | 4,500 | 0 |
+| The same | `--faults` with mirrors, stalls, restores and disk losses | 13,100 | 5 |
+| b76ae476 | `--fault-pairs`, 3 seeds from 117,000,000 | 3,243 | 1 |
 
-Most failures since fc468c4 were of a new kind, and about half were faults of the product. Since the mirror and the fleet document, expect one failure in about
-2,000 fresh seeds; before them it was one in 7,000 to 30,000.
+## Causes, since 3e707c28
+
+Each has a history in `tests/programs/lab/histories/`, or the test that its row names.
+
+| Seed | First violation | Cause and fix |
+|---|---|---|
+| 119002428 | A promoted mirror lacks a **released** push | [Two first copies ran at once](bugs/concurrent-first-copies-skip-a-file.md). |
+| 122000892, with `--faults` | A pull waits forever, without any fault | It had a deadline, so it waited for its predecessor's size. That was refused before it had one, and nothing advanced the stream. |
+| 125000787, with `--faults` | A pull waits forever | Its node had used a ticket that a promoted mirror lacked. A reply's revision derives from the ticket, so the reply with the content looked older. The node now reports such a pull as stalled, and gets an offer. |
+| 93000753, 1115001328 | A pull is `failed` with `data_lost` | The base of its delta was gone, but its shard was intact. A gateway now looks for another payload first, and with one the pull only waits. Not collecting that base would need every station's report after each restart, so one silent station would stop all collection. |
+| 121002719 | A push is `failed` for about 0.1 s | A signal that precedes the segment size has no ranges. The gateway asked again after a manifest, but not after a fragment. |
+| 112000524 | A gateway discards undamaged ranges | Its cleanup removed its own spilled chunks of a visible push while it awaited the mirror, and it still signalled them. `SpillHistoryTest.ChunksStayWhileTheirGatewayAwaitsTheMirror` |
+| 112003970 | A station resends acknowledged ranges | After a pause it ignored old demands, but sent what it had read ahead for them. |
+| 112007609 | A false `shard_collection_blocked` | A former owner with a slow disk kept a node loaded, and waited for reports that only its followers get. |
+| 116005511 | A false `waiting_for_predecessor` | When a stream's head changed, only the new head's status was updated, and not that of another chain's first push. |
+| 2112000728, 2112001176 | A false `crosslink_down` | The checker read the plan by true time, and the satellite by its wrong clock. |
+| 115000210, with `--faults` | A restore never appears | The checker did not know for restores that a pull whose ticket is lost may be refused. |
+| 2120000287, 2120001442, 121007932 | A wrong SHA-256 | Both files were right. A ground request got no reply, its shard was replaced, and its retry was a second transfer. The checker compared the first file with the retry's version. |
+| 117002509 | An exception | The new check of groups called `latest` before the gateway had noticed an expiry. |
+
+115001257 and 2112000329 had the symptoms of two kinds that were being fixed, a restore after a promotion and the introduction of a station, and pass since.
+115001886 reported an unmirrored push as `failed` before a03d7737, and was not minimized.
 
 ## Since 67defd8a
 
 Fixed: [a release that outlasted its receipt](bugs/release-outlasts-its-receipt.md), [a lost ticket overtaken in an unnoticed restore](bugs/lost-ticket-is-overtaken-in-unnoticed-restore.md), and
 [a false `waiting_for_station_storage`](bugs/withheld-credit-is-called-full-storage.md), 7 of 5,800 seeds. Two failures were errors of the checker, which knew two documented
 outcomes for other transfers, but not for a restore: the abandonment of its push after a promotion (91000181), and a refusal after a rollback and a restart (91000726).
-
-These are **open**, and have no test.
-
-| Seed | Rate | First violation | What is known |
-|---|---|---|---|
-| 93000753, with `--faults store_restore,orbital_disk_loss,archive_outage,kill,damaged_record,gateway_disk_loss` | 1 of 1,400 such seeds | A pull is `failed` with `data_lost` | The base of its delta was [collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md). The next contact replaces the payload. ec250933 fails it too. |
 
 ### Exemptions that were narrowed
 
@@ -73,8 +108,11 @@ No seed failed because of these changes.
 | A lost ground request, restore or command of a pull, if a promotion took any record of that pull log | Only if the promotion preceded the reply. |
 | `data_corrupted` on any node, after a holder lied | Only on another orbital node. |
 | A gateway that no longer lists what it accepted, if any ground node does | Only if a gateway does. |
+| Any problem or leak that a failing store explains, from a mirror's fault until the operator's last step | A mirror's outage or attachment is a fault of its own, which explains only `mirror_unavailable`. The store counts as failing only from its loss or fencing until its replacement, and 6 s more. |
+| `out_of_order` after any disk loss and a later restart | Not if the new disk had already completed a new pull. |
 
-Still wide: a fault of the mirror counts as an error of the store until the operator's last step, also while a detached primary works. A neighbor's ranges change only metrics.
+Still wide: any fault, also a mirror's, excuses a problem without a rule until the fleet has converged. A first contact without a completed pull does not end the last row's exemption.
+A neighbor's ranges change only metrics.
 
 ## Causes, since fc468c4
 

@@ -76,6 +76,27 @@ orbital node loses its disk, a fork while a ground node is unreachable, and stal
 A random seed takes about 0.1 CPU s (12,000 seeds in 1,197 s, on a loaded machine). The checker and the metrics take
 3.7 CPU s for a synthetic run of 1,160 nodes, 51,200 transfers and 4.9 million events.
 
+By 0.5.0 a seed took 0.28 s, and `-O1` was as fast as `-O2`. The profile was flat. These changes together took 80 seeds from 22.7 to 16.9 CPU s, in one run each on a
+loaded machine, and left the event logs of 35 seeds unchanged. The shares are from the profile; the changes were not timed one by one.
+
+| Waste | Share | Change |
+|---|---|---|
+| The store's reserve drew a Mersenne Twister value for each byte | 5% | SplitMix64, a word at a time |
+| Each durability audit copied the page maps twice | 4% | They are copied on write. |
+| The drain replayed every journal each second, while it only waited for a problem to settle | 2%, and 6% with shared pulls | It skips that until the result matters. |
+| Seeded keys were derived again for each lookup | 2% | A cache |
+| Prefaulting zeroed whole buffers | 2% | One byte for each page |
+| A poll of events with no timeout slept in the kernel | 1.4%, and wall time | No wait |
+
+glibc's tunables for the thread cache, `rep movsb` and huge pages gained nothing. mimalloc gained 4%, which is not worth a dependency. What remains is the product's own work,
+and the audits' recovery of each signalling node (11% before these changes). A seed now takes 0.21 s, 0.29 s with checkpoints, 0.36 s with crosslinks and 0.64 s with shared pulls.
+
+## Groups and prefetch limits
+
+The generator labels existing pushes as ranks, and gives existing pulls a limit, after all its other draws. So the other seeds kept their histories. Neither feature had a failure of its own
+in about 20,000 seeds each. With three deliberate bugs, 600 seeds reported a doubled limit 23 times, a prune behind an incomplete step 12 times, and a skipped step in `latest` 16 times.
+The group has one run and one attempt, so conflicts, lineages and pulls by a group's path are not generated.
+
 ## Seven days with a five-day archive outage
 
 `benchmarks/outage_benchmark.cpp`: 48 x 12, 2,612 checkpoints of 1 MB, 50 MB of storage in orbit.
