@@ -69,7 +69,7 @@ docs/benchmarks.md has the table, from one run at a load average of 120 on 32 co
 | Symptom | Cause | Fix, and what was rejected |
 |---|---|---|
 | `promote` accepted a replaced mirror | Only the cluster file had the mirror's location, and the operator had just edited it. | Each role record has the other store's location and profile, so `format` and `detach` reach the former mirror. Refusing `format` until a `detach` changes nothing: that `detach` reads the edited file too. |
-| The same after a move or a restore | A copy had no role, so it confirmed alone. | A copy gets its source's mirror. A gateway whose store predates the attachment detaches the mirror of its cluster file, unless that store is rolled back. |
+| The same after a move or a restore | A copy had no role, so it confirmed alone. | A copy gets its source's role, within the limits under "Restore drills". A gateway whose store predates the attachment detaches the mirror of its cluster file, unless that store is rolled back. |
 | The same if the mirror was unreachable | Nothing could write to it. | `promote` reads the primary for at most 5 s, and refuses if it has continued alone. If neither store could ever reach the other, no record can tell a detachment from the primary's loss. A lease cannot either. |
 | An unmirrored push was `failed` | It shared `is_missing` with lost files, and three places guessed which it was; one read the whole log. | Its reason code says so, and its reported state is `queued`. The owner creates a ledger entry, so the usual search for copies can fail it. |
 | A restore was refused as naming no push (seed 103000099) | The catalog's silence counted as proof while the log was closed. | `is_unknown_push()` first looks for the log's reopening. That also covers `accept`. |
@@ -79,6 +79,22 @@ docs/benchmarks.md has the table, from one run at a load average of 120 on 32 co
 | A former primary's `rm` failed, but deleted the file in the promoted store | A job skipped its first read of the role for a second after the last one. | Deletions always read it first. |
 | `rm` hung on a gateway that was not the owner | Only the owner copies a log, so only it saw the error. | A failing gateway says so each second, and the waiting one then tries the copy itself. Trying after a timeout would send every large file twice. A failure record in the primary fails when that is full too. |
 | No deletion freed a full mirror | Deletions wait for the pushes that lack the space. | On `kStorageExhausted` the deleted files go before their records. Their successors are unreleased, so they keep their other copies. |
+
+## Restore drills
+
+Giving a copy its source's mirror was wrong: a copy cannot tell a move from a drill, in which its source keeps running. With real
+processes, a backup restored to a third store did this to the production mirror:
+
+| The drill's cluster file | Command | Effect |
+|---|---|---|
+| Names that mirror | `rm`, `put`, `accept` | The mirror lost the file, or got the shard or the epoch. Production listed no problem, and the mirror stayed complete. |
+| Names none, or another | `detach`, `format` | The role record led to the mirror, which was detached. Production stopped releasing. |
+
+A copy still gets the role, so it confirms nothing alone by accident; a plain revert would let `promote` accept an outdated mirror
+again. But its gateways do not open the mirror, and its commands do not follow the record. `format` attaches anew, so a move costs one
+incremental copy. It refuses, and `detach` leaves the mirror unchanged, while the primary that the mirror names is another store and
+still attached. A snapshot has no mark, so gateways also compare their `store` with the one that the mirror names. They ignore the
+endpoint, which may differ between sites. A snapshot with the same `store` on another machine thus still passes for the primary.
 
 ## Not done
 

@@ -345,6 +345,26 @@ def test_deletion_behind_a_damaged_unmirrored_file_fails_on_every_gateway(cluste
         assert "is corrupt" in cluster.run_command(gateway, "rm", file["id"], expected_status=1).stderr
 
 
+@on_directory_stores
+def test_push_with_a_damaged_slice_is_not_mirrored_until_it_is_repaired(cluster):
+    start_with_mirror(cluster)
+    cluster.publish_file("first")
+    cluster.mirror.stop_serving()
+    content = os.urandom(41 << 20)  # It has two slices.
+    (cluster.directory / "large").write_bytes(content)
+    transfer = cluster.run_json("sat-01", "push", cluster.directory / "large", "--stream", "s")
+    wait_for_state_on_gateways(cluster, transfer, "visible")
+    key = "objects/sat-01/s/00000002/large"
+    (cluster.primary.root / key).write_bytes(bytes([content[0] ^ 1]) + content[1:])
+    cluster.mirror.resume_serving()
+    wait_until(lambda: "is corrupt" in json.dumps(cluster.find_problem("mirror_unavailable")))
+    assert cluster.mirror.list_file_names() == ["first"]
+    assert cluster.get_status(transfer, "sat-01")["state"] != "visible"
+    (cluster.primary.root / key).write_bytes(content)
+    cluster.wait_for_file(transfer)
+    assert (cluster.mirror.root / key).read_bytes() == content
+
+
 def refuse_promotion(cluster):
     """Returns the error message."""
     cluster.configure_stores(cluster.mirror)
@@ -380,15 +400,19 @@ def test_mirror_that_missed_its_detachment_is_not_promoted(cluster, command):
 
 
 @on_directory_stores
-def test_moved_primary_keeps_its_mirror_and_is_fenced(cluster):
+def test_moved_primary_confirms_nothing_until_it_has_the_mirror_and_is_fenced(cluster):
     start_with_mirror(cluster)
     cluster.publish_file("first")
     cluster.kill_nodes(*GATEWAYS)
     moved_store = Store(cluster.directory / "moved", None)
     cluster.run_tool("archive", "copy", moved_store.root)
-    remove_path(cluster.primary.root)
     cluster.configure_stores(moved_store, cluster.mirror)
     cluster.start_nodes(*GATEWAYS)
+    assert "is a copy" in cluster.put_shard("refused", b"1", expected_status=1).stderr
+    assert "is the mirror of" in cluster.run_tool("archive", "format", expected_status=1).stderr
+    remove_path(cluster.primary.root)
+    cluster.run_tool("archive", "format")
+    wait_until(lambda: (cluster.mirror.root / "mirror/states/3").exists())  # The first copy has ended.
     cluster.publish_file("second")
     assert cluster.mirror.list_file_names() == ["first", "second"]
     cluster.configure_stores(cluster.mirror)

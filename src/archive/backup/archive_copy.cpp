@@ -45,17 +45,6 @@ void check_destination(ObjectStore& destination, const ArchiveIds& ids) {
               destination.format_location(keys.front()));
 }
 
-// Two paths or endpoints can name one store, whose copy onto itself would be no backup.
-void check_distinct_stores(ObjectStore& source, ObjectStore& destination) {
-  const std::string key = "probes/" + destination.create_staging_name();
-  destination.create_record(key, {});  // An empty record fits on a full disk.
-  const bool is_same_store = source.read_record(key).has_value();
-  destination.remove_record(key);
-  if (is_same_store)
-    throw Error(ErrorCode::kInvalidArgument, "the destination {} is the source",
-                destination.format_location(""));
-}
-
 void claim_destination(const StoreCopier& copier, const ArchiveIds& ids, const CopyCursor& cursor) {
   if (is_claimed(copier.get_destination(), ids)) return;
   copier.write_record(kCopyCursorKey, encode_record(cursor));  // An interruption then causes no scrub.
@@ -154,10 +143,20 @@ void save_cursor(const StoreCopier& copier, const CopyCursor& cursor,
 
 }  // namespace
 
+bool is_same_store(ObjectStore& source, ObjectStore& destination) {
+  const std::string key = "probes/" + destination.create_staging_name();
+  destination.create_record(key, {});  // An empty record fits on a full disk.
+  const bool has_probe = source.read_record(key).has_value();
+  destination.remove_record(key);
+  return has_probe;
+}
+
 void check_copy_destination(ObjectStore& source, ObjectStore& destination) {
   const ArchiveIds ids = read_archive_ids(source);
   check_destination(destination, ids);
-  if (has_any_id(destination, ids)) check_distinct_stores(source, destination);
+  if (has_any_id(destination, ids) && is_same_store(source, destination))
+    throw Error(ErrorCode::kInvalidArgument, "the destination {} is the source",
+                destination.format_location(""));
 }
 
 void check_copy_history(ObjectStore& source, ObjectStore& destination, const StoreCopyOptions& options) {

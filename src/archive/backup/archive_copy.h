@@ -26,4 +26,7 @@ void check_copy_history(ObjectStore& source, ObjectStore& destination, const Sto
 // Call it after check_copy_destination(), which `destination` then passes whatever is written to it.
 void claim_copy_destination(ObjectStore& source, ObjectStore& destination);
 
+// Two paths or endpoints can name one store. It writes a probe to `destination`, and only reads `source`.
+bool is_same_store(ObjectStore& source, ObjectStore& destination);
+
 }  // namespace obt

@@ -53,14 +53,50 @@ MirrorState create_state(MirrorRole role, std::uint64_t attachment_id, const Arc
           previous_state.version};
 }
 
-// Returns why mirror_config.store has no record of the detachment, or "". That record decides between the
-// detachment and a concurrent promotion, so it precedes the primary's.
-std::string record_detachment(const ArchiveConfig& mirror_config, const MirrorState& primary_state,
-                              FileSystem& file_system, RandomSource& random) {
+// Whether mirror_state names a primary that is still attached, and is not `store`, which has `config`.
+bool follows_other_primary(const MirrorState& mirror_state, const ArchiveConfig& config, ObjectStore& store,
+                           FileSystem& file_system, RandomSource& random) {
+  if (!mirror_state.is_following() || mirror_state.has_peer(config)) return false;
+  std::shared_ptr<ObjectStore> primary;
+  try {
+    primary = open_object_store(mirror_state.describe_peer(), kAdministratorName, file_system, random);
+    const MirrorState state = MirrorStateLog().read_state(*primary);
+    if (!state.is_attached() || (state.attachment_id != mirror_state.attachment_id && state.role != kDamaged))
+      return false;
+  } catch (const Error&) {
+    return false;  // That primary is lost.
+  }
+  return !is_same_store(*primary, store);
+}
+
+// Whether the primary's record has the location of a mirror that the cluster file does not name.
+bool names_other_mirror(const MirrorState& primary_state, const ArchiveConfig& config) {
+  return !primary_state.peer_store.empty() &&
+         !(config.mirror && primary_state.has_peer(config.describe_mirror()));
+}
+
+enum class MirrorLocation { kClusterFile, kPrimaryRecord };
+
+// Returns why the mirror has no record of the detachment, or "". That record decides between the detachment
+// and a concurrent promotion, so it precedes the primary's. `primary` may be a backup or a snapshot, whose
+// source keeps its mirror.
+std::string record_detachment(MirrorLocation location, const ArchiveConfig& config, ObjectStore& primary,
+                              const MirrorState& primary_state, FileSystem& file_system,
+                              RandomSource& random) {
+  const bool is_configured = location == MirrorLocation::kClusterFile;
+  const ArchiveConfig mirror_config =
+      is_configured ? config.describe_mirror() : primary_state.describe_peer();
+  std::string copy_cause =
+      fmt::format("{} is a copy of the primary of {}. Ignore this if the fleet still uses that primary",
+                  config.store, mirror_config.store);
+  if (!is_configured && primary_state.is_copied) return copy_cause;
   try {
     const auto mirror = open_object_store(mirror_config, kAdministratorName, file_system, random);
     MirrorStateLog mirror_states;
     MirrorState state = mirror_states.read_state(*mirror);
+    if (is_configured ? follows_other_primary(state, config, primary, file_system, random)
+                      : state.is_following() && !state.has_peer(config))
+      return copy_cause;
     const auto is_that_mirror = [&] {
       return state.attachment_id == primary_state.attachment_id || primary_state.role == kDamaged;
     };
@@ -78,13 +114,6 @@ std::string record_detachment(const ArchiveConfig& mirror_config, const MirrorSt
               mirror_config.store);
 }
 
-// Whether the primary's record has the location of a mirror that the cluster file does not name.
-bool names_other_mirror(const MirrorState& primary_state, const ArchiveConfig& config) {
-  return !primary_state.peer_store.empty() &&
-         (!config.mirror || config.mirror->store != primary_state.peer_store ||
-          config.mirror->endpoint != primary_state.peer_endpoint);
-}
-
 }  // namespace
 
 std::string attach_mirror(const ArchiveConfig& config, bool is_new_archive, FileSystem& file_system,
@@ -96,11 +125,15 @@ std::string attach_mirror(const ArchiveConfig& config, bool is_new_archive, File
   const MirrorState primary_state = read_primary_state(primary, primary_states, config);
   const MirrorState mirror_state = mirror_states.read_state(mirror);
   const StoreCopyOptions options{.is_mirror = true, .uses_threads = false};
-  if (mirror_state.is_following() && primary_state.is_attached() &&
-      mirror_state.attachment_id == primary_state.attachment_id) {
-    if (primary_state.is_copied) check_copy_history(primary, mirror, options);
-    return "";
+  if (follows_other_primary(mirror_state, config, primary, file_system, random)) {
+    throw Error(ErrorCode::kAlreadyExists,
+                "{0} is the mirror of {1}. If {2} replaces that store, first run `obt archive detach` with a "
+                "cluster file whose `store` is {1}",
+                config.mirror->store, mirror_state.peer_store, config.store);
   }
+  if (mirror_state.is_following() && mirror_state.peer_store == config.store && primary_state.is_attached() &&
+      !primary_state.is_copied && mirror_state.attachment_id == primary_state.attachment_id)
+    return "";
   if (mirror_state.version > 0 && !mirror_state.is_following() && mirror_state.role != kDetached &&
       !mirror_state.is_copied) {
     throw Error(ErrorCode::kAlreadyExists, "{} is or was a primary: a mirror needs an empty store",
@@ -120,7 +153,8 @@ std::string attach_mirror(const ArchiveConfig& config, bool is_new_archive, File
   }
   std::string cause;
   if (primary_state.is_attached() && names_other_mirror(primary_state, config))
-    cause = record_detachment(primary_state.describe_peer(), primary_state, file_system, random);
+    cause = record_detachment(MirrorLocation::kPrimaryRecord, config, primary, primary_state, file_system,
+                              random);
   const auto attachment_id = random.draw_value<std::uint64_t>();
   const MirrorState next_mirror_state =
       create_state(is_empty && is_new_archive ? kComplete : kIncomplete, attachment_id, config, mirror_state);
@@ -139,11 +173,14 @@ std::string detach_mirror(const ArchiveConfig& config, FileSystem& file_system, 
   MirrorState primary_state = read_primary_state(primary, primary_states, config);
   if (primary_state.version == 0 || primary_state.role == kPromoted)
     throw Error(ErrorCode::kInvalidArgument, "store {} has no mirror", config.store);
-  std::string cause = config.mirror
-                          ? record_detachment(config.describe_mirror(), primary_state, file_system, random)
-                          : "the cluster file has no [archive.mirror]";
+  std::string cause = config.mirror ? record_detachment(MirrorLocation::kClusterFile, config, primary,
+                                                        primary_state, file_system, random)
+                                    : "the cluster file has no [archive.mirror]";
   if (!cause.empty() && names_other_mirror(primary_state, config))
-    cause = record_detachment(primary_state.describe_peer(), primary_state, file_system, random);
+    cause = record_detachment(MirrorLocation::kPrimaryRecord, config, primary, primary_state, file_system,
+                              random);
+  // The next record is not marked as copied, so a later command must find no mirror in it.
+  if (primary_state.is_copied) primary_state.peer_store.clear();
   while (primary_state.is_attached())
     primary_state = primary_states.change_role(primary, primary_state, kUnmirrored);
   return cause;

@@ -16,8 +16,9 @@ std::string attach_mirror(const ArchiveConfig& config, bool is_new_archive, File
 // Lets the gateways confirm without their mirror. Returns why the mirror itself has no record of that, or "".
 std::string detach_mirror(const ArchiveConfig& config, FileSystem& file_system, RandomSource& random);
 
-// `destination` is a copy of `source`. If that has a mirror or is one, gateways that use `destination` will
-// wait for that mirror too, so it stays complete after a move or a restore.
+// `destination` is a copy of `source`. If that has a mirror or is one, gateways that use `destination`
+// confirm nothing until attach_mirror() or detach_mirror(). They leave that mirror unchanged, since `source`
+// may be in use.
 void copy_mirror_role(const ArchiveConfig& source_config, ObjectStore& source, ObjectStore& destination);
 
 // nullopt unless config.store is a complete mirror.

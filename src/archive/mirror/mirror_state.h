@@ -37,6 +37,10 @@ struct MirrorState {
     return {.store = peer_store, .endpoint = peer_endpoint, .profile = peer_profile};
   }
 
+  bool has_peer(const ArchiveConfig& config) const {
+    return peer_store == config.store && peer_endpoint == config.endpoint;
+  }
+
   bool is_attached() const { return role == MirrorRole::kFilling || requires_mirror(); }
   bool requires_mirror() const { return role == MirrorRole::kMirrored || role == MirrorRole::kDamaged; }
   bool forbids_unmirrored_confirmation() const {

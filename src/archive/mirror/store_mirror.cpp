@@ -68,7 +68,12 @@ StoreMirror::StoreMirror(MirrorEnvironment environment)
 
 MirrorState StoreMirror::check_state() {
   MirrorState state = read_state();
-  if (state.is_following() && state.attachment_id == environment_.attachment_id) return state;
+  if (state.is_following() && state.attachment_id == environment_.attachment_id) {
+    // A snapshot of the primary has its attachment_id. Gateways may reach one store by different endpoints.
+    if (state.peer_store == environment_.config.store) return state;
+    throw Error(ErrorCode::kUnavailable,
+                "it follows {}; if this store replaces that, run `obt archive format`", state.peer_store);
+  }
   throw Error(ErrorCode::kUnavailable, "{}",
               state.version == 0                    ? "it is empty, or is not mounted"
               : state.role == MirrorRole::kDetached ? "it is detached"
@@ -85,7 +90,7 @@ void StoreMirror::change_role(const MirrorState& state, MirrorRole role) {
 // primary its role before the mirror is complete, so the mirror is read first.
 void StoreMirror::detach_unused_mirror(MirrorStateLog& primary_states) {
   const MirrorState state = read_state();
-  if (!state.is_following()) return;
+  if (!state.is_following() || !state.has_peer(environment_.config)) return;
   const MirrorState primary_state = primary_states.read_state(primary_);
   const bool is_unused = state.attachment_id == primary_state.attachment_id
                              ? primary_state.role == MirrorRole::kUnmirrored

@@ -73,13 +73,14 @@ void MirrorSupervisor::cancel_copies() {
 // A detached mirror stays open, so that it gets the record of its detachment when it returns.
 void MirrorSupervisor::open_mirror() {
   const ArchiveConfig& config = context_.cluster.archive;
-  const std::uint64_t attachment_id = get_primary_state().attachment_id;
-  if (mirror_ && mirror_->get_config().mirror == config.mirror &&
+  const MirrorState state = get_primary_state();
+  const std::uint64_t attachment_id = state.attachment_id;
+  if (mirror_ && !state.is_copied && mirror_->get_config().mirror == config.mirror &&
       mirror_->get_attachment_id() == attachment_id)
     return;
   if (mirror_) std::exchange(mirror_, nullptr)->cancel_copies();
   opening_error_.reset();
-  if (!config.mirror) return;
+  if (!config.mirror || state.is_copied) return;  // The source of a copy may still use that mirror.
   last_poll_ = {};
   last_poll_time_.reset();
   next_pass_time_ = {};
@@ -104,6 +105,11 @@ bool MirrorSupervisor::is_coordinator() const {
 }
 
 std::optional<std::string> MirrorSupervisor::find_outage() const {
+  if (get_primary_state().is_copied) {
+    return "this store is a copy of its primary: run `obt archive format` to attach a mirror, or `obt "
+           "archive "
+           "detach`";
+  }
   if (!context_.cluster.archive.mirror) return "this node's cluster file has no [archive.mirror]";
   if (get_primary_state().role == MirrorRole::kDamaged) return "a record below mirror/states is damaged";
   if (opening_error_) return opening_error_;
