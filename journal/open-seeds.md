@@ -68,6 +68,9 @@ These two have a test that is expected to fail:
 | The same | With shared pulls | 4,500 | 0 |
 | The same | `--faults` with mirrors, stalls, restores and disk losses | 13,100 | 5 |
 | b76ae476 | `--fault-pairs`, 3 seeds from 117,000,000 | 3,243 | 1 |
+| 7974773b | From 126,000,000 | 10,000 | 0 |
+| Near 45b1f1cb | From 1,127,000,000, with checkpoints | 3,000 | 0 |
+| 45b1f1cb | From 128,000,000 | 5,000 | 0 |
 
 ## Causes, since 3e707c28
 
