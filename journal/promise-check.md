@@ -32,6 +32,7 @@ size costs, plus 100 ms after the sender's crash. These are the kB beyond an uni
 
 **The first limit was wrong.** It had no tolerance, and 5 of about 70 killed stations exceeded it by 31 to 102 kB. In the two that were traced, the next station had received exactly the unacknowledged
 bytes, so the excess was link overhead, which a relay cannot tell from ranges. The limit now allows 128 KiB, half a fragment, and the next station's own count must meet the promise without a tolerance.
+That exact count covers only pushes after a kill, or a cutoff with another station. For pulls, the same station and an archive outage, the limit is 128 KiB weaker than the first one.
 
 ## Results
 

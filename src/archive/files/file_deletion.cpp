@@ -229,7 +229,7 @@ std::uint64_t PublishedFiles::append_deletion_record(std::span<const TransferSta
       if (segment.records.empty() || segment.is_restarted) continue;
       if (segment.records.front().ids == record.ids && segment.records.front().keys == record.keys)
         return end.next_index;
-      if (std::ranges::none_of(segment.records, is_fence) &&
+      if (segment.is_at_end && std::ranges::none_of(segment.records, is_fence) &&
           catalog_.read_position(kAppliedSource) >= end.next_index) {
         apply_deletions(segment);
         unfenced_end = segment.end;
