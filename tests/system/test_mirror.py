@@ -140,15 +140,20 @@ def test_pushes_that_the_mirror_lacks_are_published_again_in_order(cluster):
     assert cluster.mirror.list_file_names() == ["mirrored", "second", "third", "fourth"]
 
 
-def test_former_primary_confirms_and_releases_nothing(cluster):
+@pytest.mark.parametrize("first_command", ["rm", "push"])
+def test_former_primary_confirms_and_releases_nothing(cluster, first_command):
+    """Only the first command after the promotion may use a role that its gateway has read before it."""
     start_with_mirror(cluster)
     first_file = cluster.publish_file("first")
     cluster.configure_stores(cluster.mirror)
     cluster.run_tool("archive", "promote")  # The archive nodes still run on the former primary.
-    cluster.run_command("archive-2", "rm", first_file["id"], expected_status=1)
-    assert cluster.mirror.list_file_names() == ["first"]
+    if first_command == "rm":
+        cluster.run_command("archive-2", "rm", first_file["id"], expected_status=1)
+        assert cluster.mirror.list_file_names() == ["first"]
     transfer = cluster.submit_file("second")
     cluster.put_shard("refused", b"1", expected_status=1)
+    if first_command == "push":
+        cluster.run_command("archive-2", "rm", first_file["id"], expected_status=1)
     for name in GATEWAYS:
         wait_until(lambda name=name: "promoted" in cluster.run_command(name, "status").stdout)
     assert cluster.get_status(transfer, "sat-01")["state"] != "visible"
@@ -274,9 +279,8 @@ def test_unmirrored_push_is_abandoned_only_by_id_and_its_stream_continues(cluste
     wait_until(lambda: cluster.list_files() == {1: "first", 2: "second", 4: "fourth", 7: "seventh"})
 
 
-@on_directory_stores
-@pytest.mark.parametrize("gateway", GATEWAYS)
-def test_stream_continues_once_an_unmirrored_push_without_copies_is_abandoned(cluster, gateway):
+def lose_unmirrored_push(cluster):
+    """Returns that push, of which no copy remains, and its successor."""
     start_with_mirror(cluster)
     cluster.publish_file("first")
     cluster.mirror.stop_serving()
@@ -289,10 +293,61 @@ def test_stream_continues_once_an_unmirrored_push_without_copies_is_abandoned(cl
     cluster.wipe_node("sat-01")
     promote_with_kept_disks(cluster)
     cluster.start_nodes("sat-01")
+    return lost_file, successor
+
+
+@on_directory_stores
+@pytest.mark.parametrize("gateway", GATEWAYS)
+def test_stream_continues_once_an_unmirrored_push_without_copies_is_abandoned(cluster, gateway):
+    lost_file, successor = lose_unmirrored_push(cluster)
     wait_until(lambda: cluster.get_status(successor, gateway).get("blocked_by") == lost_file["id"])
     wait_until(lambda: cluster.find_problem("file_missing"))
     cluster.run_command(gateway, "abandon", lost_file["id"])
     wait_until(lambda: cluster.list_files() == {1: "first", 3: "third"})
+
+
+@pytest.mark.xfail(strict=True, reason="only the satellite's owner searches for copies")
+@on_directory_stores
+def test_unmirrored_push_without_copies_is_failed_on_every_gateway(cluster):
+    lost_file, _ = lose_unmirrored_push(cluster)
+    wait_until(lambda: cluster.find_problem("file_missing"))
+    assert [cluster.get_status(lost_file, name)["state"] for name in GATEWAYS] == ["failed", "failed"]
+
+
+# It is not strict, because the gateway's next query may correct the state before `wait` reads it.
+@pytest.mark.xfail(strict=False, reason="the final notice has the former primary's outcome")
+@on_directory_stores
+def test_wait_on_the_satellite_fails_for_an_abandoned_unmirrored_push(cluster):
+    start_with_mirror(cluster)
+    cluster.publish_file("first")
+    cluster.mirror.stop_serving()
+    (transfer,) = cluster.wait_for_publication("second")
+    wait_for_state_on_gateways(cluster, transfer, "visible")
+    cluster.kill_nodes("sat-01")
+    promote_with_kept_disks(cluster)
+    wait_for_state_on_gateways(cluster, transfer, "queued")
+    cluster.run_command("archive-1", "abandon", transfer["id"])
+    cluster.start_nodes("sat-01")
+    status = cluster.run_json("sat-01", "wait", transfer["id"], "--timeout", 60, expected_status=None)
+    assert status["state"] == "abandoned"
+
+
+@pytest.mark.xfail(strict=True, reason="the lookup of a group's rank ignores closed logs")
+@on_directory_stores
+def test_restore_of_an_unmirrored_step_waits_for_its_republication(cluster):
+    start_with_mirror(cluster)
+    cluster.publish_file("first")
+    cluster.mirror.stop_serving()
+    options = ["--stream=s", "--group=g", "--step=1", "--run-id=a", "--rank=0", "--rank-count=1"]
+    (cluster.directory / "member").write_text("member")
+    transfer = cluster.run_json("sat-01", "push", cluster.directory / "member", *options)
+    wait_for_state_on_gateways(cluster, transfer, "visible")
+    cluster.kill_nodes("sat-01")
+    cluster.primary.stop_serving()
+    cluster.mirror.resume_serving()
+    cluster.promote_store(cluster.mirror)
+    assert cluster.list_files() == {1: "first"}
+    cluster.run_command("archive-1", "pull", "groups/g/1/0", "--stream=r", "--to=sat-01")
 
 
 @on_directory_stores
