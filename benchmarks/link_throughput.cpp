@@ -1,4 +1,4 @@
-// Measures one ground link between two link shards on loopback sockets, each on one thread, without disks.
+// Measures one ground link between two link sets on loopback sockets, each on one thread, without disks.
 // Usage: link_throughput [MTU] [FIRST_PORT]
 #include <thread>
 
@@ -7,7 +7,7 @@
 #include "base/platform/system_random.h"
 #include "base/platform/udp_socket.h"
 #include "base/security/node_key_ring.h"
-#include "transport/link/link_shard.h"
+#include "transport/link/link_set.h"
 
 namespace obt {
 namespace {
@@ -17,7 +17,7 @@ constexpr NodeId kReceiver = 2;
 constexpr Duration kRunDuration = 4s;
 constexpr std::size_t kSourceBytes = 256 * kMebibyte;  // Larger than the processor's caches.
 
-class Endpoint final : ShardClient, DatagramSocket {
+class Endpoint final : LinkSetClient, DatagramSocket {
  public:
   Endpoint(const ClusterConfig& cluster, NodeId self, std::size_t mtu)
       : self_(self),
@@ -25,10 +25,10 @@ class Endpoint final : ShardClient, DatagramSocket {
         keys_(create_seeded_key_set(self, 1)),
         socket_(resolve_address(cluster.get_node(self).listen, HostLookup::kBlocking), cluster, self, loop_) {
     if (self == kSender) std::ranges::fill((source_ = Buffer::allocate(kSourceBytes)).get_view(), 1);
-    link_ = create_link_shard(
+    link_ = create_link_set(
         {{cluster, loop_, *this}, self, random_.draw_value<BootId>(), keys_, random_, problems_}, *this);
     loop_.watch_descriptor(socket_.get_descriptor(), [this] {
-      socket_.receive_datagrams(std::bind_front(&LinkShard::handle_datagrams, link_.get()));
+      socket_.receive_datagrams(std::bind_front(&LinkSet::handle_datagrams, link_.get()));
     });
   }
 
@@ -78,7 +78,7 @@ class Endpoint final : ShardClient, DatagramSocket {
   Buffer source_;
   std::uint64_t next_token_ = 0;
   ProblemRegistry problems_;
-  std::unique_ptr<LinkShard> link_;
+  std::unique_ptr<LinkSet> link_;
 };
 
 void run_benchmark(std::size_t mtu, int first_port) {

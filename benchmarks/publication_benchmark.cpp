@@ -36,7 +36,7 @@ class PublicationBenchmark final : public PublisherClient {
     for (std::uint64_t number = 1; number <= file_count; ++number) {
       manifests_.push_back(
           store_payload(number, std::to_string(number % stream_count), file_bytes, mode == "directory"));
-      manifests_.back().position.index += (number - 1) / stream_count;
+      manifests_.back().order.position.index += (number - 1) / stream_count;
     }
     if (mode == "mixed") large_manifest_ = store_payload(file_count + 1, "large", kLargeFileBytes, false);
   }
@@ -50,7 +50,7 @@ class PublicationBenchmark final : public PublisherClient {
                       .orbital_node = kOrbitalNode,
                       .stream = stream,
                       .name = "file",
-                      .position = {{1}, 1}};
+                      .order = {.position = {{1}, 1}}};
     const auto writer =
         store_->begin_ingest({manifest.id, kOrbitalNode, Direction::kPush, 0, kMaximumSegmentBytes});
     const ByteSink sink = [&](ByteView bytes) { writer->append_bytes(bytes); };

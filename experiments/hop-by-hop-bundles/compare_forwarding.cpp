@@ -144,7 +144,7 @@ OutboundBundle Node::create_bundle(NodeId peer) {
              label.payload_bytes / kSegmentBytes * 32);  // The size of a fragment's blocks and hash states.
   std::memcpy(head.data(), &label, sizeof label);
   backlog_bytes -= label.payload_bytes;
-  // The engine reads 150 ms ahead, and withdraws its claim when that covers the backlog.
+  // The engine reads 150 ms ahead, and withdraws its bid when that covers the backlog.
   if (backlog_bytes < compute_capacity_bytes(link->get_status(peer).send_rate, 150ms))
     link->set_pass_demand({.has_transfers = true});
   return {{.head = head, .payload = content.get_slice(0, label.payload_bytes)}, ++last_token};
@@ -294,7 +294,7 @@ void measure_case(const Case& settings, Design design, std::uint64_t seed) {
     Node& source = network.nodes.at(kHolder + settings.hop_count - settings.source_count + 1 + index);
     source.backlog_bytes =
         index + 1 < settings.source_count ? capacity_bytes / settings.source_count : 2 * capacity_bytes;
-    source.link->set_pass_demand({.downlink = PassClaim{.submission_time = kSimulationEpoch + 1ms * index}});
+    source.link->set_pass_demand({.downlink = PassBid{.submission_time = kSimulationEpoch + 1ms * index}});
   }
   while (network.scheduler.get_elapsed_time() < kPassStart + kPassDuration + 100ms) {
     network.scheduler.run_for(10ms);

@@ -6,4 +6,4 @@ Found by the `operator` tester, a model (`prune_fails_without_fault`, `prune_hid
 
 **Fix.** A removal succeeds if another has won, and `prune` skips a newly claimed file.
 
-**Test.** `DirectoryStoreTest.ConcurrentRemovalsOfOneObjectSucceed` and `RestoreClaimsTest.PruneSkipsAFileThatIsClaimedAfterItsSelection`.
+**Test.** `DirectoryStoreTest.ConcurrentRemovalsOfOneObjectSucceed` and `RestoreReferencesTest.PruneSkipsAFileThatIsReferencedAfterItsSelection`.

@@ -15,5 +15,5 @@ Ignoring such a claim was rejected: `prune` could then delete a file that anothe
 
 **Cost.** A listing and reads of that log, while such claims exist.
 
-**Tests.** `LoggedOutcomeEndsAClaimThatTheCatalogLacks` in `tests/roles/pull/restore_claims_test.cpp`.
+**Tests.** `LoggedOutcomeEndsAReferenceThatTheCatalogLacks` in `tests/roles/pull/restore_references_test.cpp`.
 `tests/system/test_removed_node_claims.py` abandons the pending pull.

@@ -23,7 +23,7 @@ bool has_any_id(ObjectStore& store, const ArchiveIds& ids) {
 }
 
 // A concurrent copy removes kFirstCopyKey after it has written the ids, so that key is read first.
-bool is_claimed(ObjectStore& destination, const ArchiveIds& ids) {
+bool is_reserved(ObjectStore& destination, const ArchiveIds& ids) {
   return destination.read_record(kFirstCopyKey) == encode_record(ids) || has_any_id(destination, ids);
 }
 
@@ -33,7 +33,7 @@ void check_destination(ObjectStore& destination, const ArchiveIds& ids) {
     throw Error(ErrorCode::kAlreadyExists, "{} names another archive: copy to an empty store",
                 destination.format_location(kIdentityKey));
   }
-  if (is_claimed(destination, ids)) return;
+  if (is_reserved(destination, ids)) return;
   KeyList keys;
   for (const char* key : {kObjectsKey, kRecoveredKey, "shards"})
     std::ranges::move(destination.list_descendants(key, 1), std::back_inserter(keys));
@@ -45,8 +45,8 @@ void check_destination(ObjectStore& destination, const ArchiveIds& ids) {
               destination.format_location(keys.front()));
 }
 
-void claim_destination(const StoreCopier& copier, const ArchiveIds& ids, const CopyCursor& cursor) {
-  if (is_claimed(copier.get_destination(), ids)) return;
+void reserve_destination(const StoreCopier& copier, const ArchiveIds& ids, const CopyCursor& cursor) {
+  if (is_reserved(copier.get_destination(), ids)) return;
   copier.write_record(kCopyCursorKey, encode_record(cursor));  // An interruption then causes no scrub.
   copier.write_record(kFirstCopyKey, encode_record(ids));
 }
@@ -166,9 +166,9 @@ void check_copy_history(ObjectStore& source, ObjectStore& destination, const Sto
   LogCopy(copier, cursor).read_new_records();
 }
 
-void claim_copy_destination(ObjectStore& source, ObjectStore& destination) {
-  claim_destination({source, destination, /*trusts_destination=*/true}, read_archive_ids(source),
-                    {source.format_location(kIdentityKey)});
+void reserve_copy_destination(ObjectStore& source, ObjectStore& destination) {
+  reserve_destination({source, destination, /*trusts_destination=*/true}, read_archive_ids(source),
+                      {source.format_location(kIdentityKey)});
 }
 
 ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination,
@@ -181,7 +181,7 @@ ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination,
   // A store that is unmounted meanwhile must not pass for an empty one.
   source.set_write_check([&store = source.get_unguarded_store(), ids] { return has_any_id(store, ids); });
   check_copy_destination(source, destination);
-  const bool is_first_copy = !is_claimed(destination, ids);
+  const bool is_first_copy = !is_reserved(destination, ids);
   const std::optional<CopyCursor> stored_cursor =
       mode == CopyMode::kScrub || is_first_copy ? std::nullopt : load_cursor(source, destination);
   CopyCursor cursor = stored_cursor.value_or(CopyCursor{source.format_location(kIdentityKey)});
@@ -196,10 +196,10 @@ ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination,
         cursor = {.source_location = cursor.source_location, .uncopied_files = cursor.uncopied_files};
         logs.emplace(copier, cursor).read_new_records();
       }
-      claim_destination(copier, ids, cursor);
+      reserve_destination(copier, ids, cursor);
       if (!destination.is_remote())
         destination.set_write_check(
-            [&store = destination.get_unguarded_store(), ids] { return is_claimed(store, ids); });
+            [&store = destination.get_unguarded_store(), ids] { return is_reserved(store, ids); });
       if (attempt_count == 1) discard_earlier_staging(copier);  // Otherwise two copies could stop each other.
       migrate_destination(destination);
       const std::optional<CopyCursor> next_cursor = copy_contents(copier, cursor, *logs);

@@ -24,7 +24,7 @@ void check_copy_destination(ObjectStore& source, ObjectStore& destination);
 // Throws kAlreadyExists if `destination` has a record that `source` never had. It writes nothing.
 void check_copy_history(ObjectStore& source, ObjectStore& destination, const StoreCopyOptions& options);
 // Call it after check_copy_destination(), which `destination` then passes whatever is written to it.
-void claim_copy_destination(ObjectStore& source, ObjectStore& destination);
+void reserve_copy_destination(ObjectStore& source, ObjectStore& destination);
 
 // Two paths or endpoints can name one store. It writes a probe to `destination`, and only reads `source`.
 bool is_same_store(ObjectStore& source, ObjectStore& destination);

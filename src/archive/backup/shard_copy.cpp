@@ -279,9 +279,9 @@ class ShardCopier {
     if (!location.is_inline()) {
       copier_.copy_object({location.payload_key, sha256});
       // A mirror may be in another region, from which reads are slow and billed.
-      copier_.copy_object(
-          {location.chain_key, compute_chain_sha256(copier_.get_options().is_mirror ? source_ : destination_,
-                                                    location.payload_key, sha256)});
+      copier_.copy_object({location.hash_chain_key,
+                           compute_hash_chain_sha256(copier_.get_options().is_mirror ? source_ : destination_,
+                                                     location.payload_key, sha256)});
     }
     write_changed_record(key, encode_record(location));
   }

@@ -103,14 +103,14 @@ void remove_superseded_plans(StoreCopier& copier) {
   for (const std::string& key : std::views::values(keys)) destination.remove_record(key);
 }
 
-void copy_restore_claims(StoreCopier& copier) {
-  copy_expendable_children(copier, "restores", std::nullopt);  // Gateways discard a damaged claim.
+void copy_restore_references(StoreCopier& copier) {
+  copy_expendable_children(copier, "restores", std::nullopt);  // Gateways discard a damaged reference.
 }
 
 void copy_fleet_state(StoreCopier& copier) {
   for (const char* parent_key : {kPlansKey, kShardListsKey})
     copy_listed_records(copier, list_uncopied_children(copier, parent_key));
-  copy_restore_claims(copier);
+  copy_restore_references(copier);
   copy_expendable_children(copier, "decommissioned", wrap_record({}));  // Gateways read only the keys.
 }
 
@@ -158,7 +158,7 @@ void remove_damaged_records(ObjectStore& store) {
   store.run_jobs(jobs);
 }
 
-// Gateways remove the restore claims of finished pulls, also in a restored store.
+// Gateways remove the restore references of finished pulls, also in a restored store.
 void remove_obsolete_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files,
                            CopyCursor& next_cursor) {
   remove_obsolete_bases(copier, files, next_cursor);

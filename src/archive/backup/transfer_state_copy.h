@@ -1,5 +1,5 @@
-// The part of an archive's copy that pending transfers need: bases, spilled chunks, restore claims and the
-// plan.
+// The part of an archive's copy that pending transfers need: bases, spilled chunks, restore references and
+// the plan.
 #pragma once
 
 #include "archive/backup/file_copy.h"
@@ -10,8 +10,8 @@ namespace obt {
 inline constexpr std::array kTransferStateKeys{"bases", "spill", "restores", "plans", "decommissioned"};
 
 // All block and throw Error.
-void copy_restore_claims(StoreCopier& copier);
-void copy_fleet_state(StoreCopier& copier);  // The plan, shard lists, restore claims and decommissions.
+void copy_restore_references(StoreCopier& copier);
+void copy_fleet_state(StoreCopier& copier);  // The plan, shard lists, restore references and decommissions.
 void remove_superseded_plans(StoreCopier& copier);
 void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files,
                          CopyCursor& next_cursor);

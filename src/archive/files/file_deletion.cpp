@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/files/published_files.h"
-#include "archive/files/restore_claims.h"
+#include "archive/files/restore_references.h"
 #include "archive/object_store/store_reserve.h"
 #include "archive/status/status_text.h"
 #include "base/core/deferred_error.h"
@@ -70,8 +70,8 @@ PulledFiles PublishedFiles::list_pulled_files() const {
     if (status.content && status.name.starts_with("objects/"))
       pulled_files[status.content->sha256] = status.id;
   });
-  for (const RestoreClaim& claim : collect_restore_claims(*store_, catalog_))
-    pulled_files.try_emplace(claim.sha256, claim.pull_id);
+  for (const RestoreReference& reference : collect_restore_references(*store_, catalog_))
+    pulled_files.try_emplace(reference.sha256, reference.pull_id);
   return pulled_files;
 }
 
@@ -212,8 +212,8 @@ void PublishedFiles::delete_inbox_files(std::span<const TransferStatus> files, D
 std::uint64_t PublishedFiles::append_deletion_record(std::span<const TransferStatus> pushes,
                                                      DeletionKind kind, DeletionRecord& record,
                                                      const BlockingJob& confirm_deletion) const {
-  // The end of the log after a lost race, if no fence has been appended since the claims were listed. That
-  // listing is slow, and gateways that repeated it after each other's records would starve.
+  // The end of the log after a lost race, if no fence has been appended since the references were listed.
+  // That listing is slow, and gateways that repeated it after each other's records would starve.
   std::optional<LogPosition> unfenced_end;
   for (bool has_freed_space = false;;) {
     try {
@@ -222,7 +222,7 @@ std::uint64_t PublishedFiles::append_deletion_record(std::span<const TransferSta
       // Another gateway may have deleted the push for which a path was kept.
       if (!record.is_vanished && record.keys.size() < record.ids.size())
         record = create_deletion_record(pushes, kind);
-      if (!known_end) require_unpulled_files(pushes);  // After `end` is read: see restore_claims.h.
+      if (!known_end) require_unpulled_files(pushes);  // After `end` is read: see restore_references.h.
       confirm_deletion();
       // After a lost response, append_record() reads this very record.
       const LogSegment<DeletionRecord> segment = deletions_->append_record(end, record);

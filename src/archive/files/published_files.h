@@ -113,7 +113,8 @@ class PublishedFiles {
   void delete_shards(
       const Retirement& deletion, const ShardUsageReader& get_usage,
       const BlockingJob& confirm_deletion = [] {}) const;
-  // Archive only. On return, each deletion is either in the catalog, or will see the existing restore claims.
+  // Archive only. On return, each deletion is either in the catalog, or will see the existing restore
+  // references.
   void fence_deletions() const;
   // Archive only. Applies every gateway's deletions to the catalog, and finishes the interrupted ones.
   void finish_deletions() const;

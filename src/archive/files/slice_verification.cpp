@@ -11,7 +11,7 @@ namespace obt {
 
 bool verify_slices(ObjectStore& store, const ObjectDescriptor& descriptor, const Content& content,
                    const std::function<void()>& check_cancellation, const SliceBlockSink& sink) {
-  const std::vector<ChainState>& states = content.slice_states;
+  const std::vector<HashState>& states = content.slice_states;
   const std::uint64_t slice_bytes = compute_slice_bytes(content.size_bytes);
   const std::size_t slice_count = states.size() + 1;
   if (states.empty() || slice_count != divide_rounding_up(content.size_bytes, slice_bytes)) return false;
@@ -31,7 +31,7 @@ bool verify_slices(ObjectStore& store, const ObjectDescriptor& descriptor, const
   };
   const auto verify_slice = [&](std::size_t index) {
     Range range{index * slice_bytes, std::min((index + 1) * slice_bytes, content.size_bytes)};
-    Sha256Hasher hasher(index == 0 ? kInitialChainState : states[index - 1], range.begin);
+    Sha256Hasher hasher(index == 0 ? kInitialHashState : states[index - 1], range.begin);
     const Buffer buffer = Buffer::allocate_aligned(sink.block_bytes);
     while (!range.empty() && is_intact) {
       if (const std::scoped_lock lock(cancellation_mutex); check_cancellation) check_cancellation();

@@ -143,7 +143,7 @@ std::string attach_mirror(const ArchiveConfig& config, bool is_new_archive, File
   // The attachment would keep a newer store, such as the mirror of a restored primary, from being promoted.
   check_copy_history(primary, mirror, options);
   check_store(mirror, mirror.create_staging_name());
-  claim_copy_destination(primary, mirror);
+  reserve_copy_destination(primary, mirror);
   // Confirmations need not wait for the first copy of an empty archive.
   const bool is_empty = has_no_content(primary);
   if (is_empty) {

@@ -345,7 +345,7 @@ void StoreMirror::copy_pull_references(const UnwrittenRecords& records) {
                      {digests.begin(), digests.end()});
     for (const std::string& list_key : references.shard_list_keys)
       copier.copy_expendable_record(list_key, std::nullopt);
-    if (references.has_restore) copy_restore_claims(copier);
+    if (references.has_restore) copy_restore_references(copier);
     throw_first_error(copier.take_result());
     lock.lock();
     if (copied_payload_digests_.size() >= kMaximumRememberedPayloadCount) copied_payload_digests_.clear();

@@ -192,8 +192,8 @@ void apply_assignment_change(SnapshotRecord& state, const CommitRecord& commit) 
 
 AssignmentResult assign_log(ObjectStore& store, const AssignmentRequest& request) {
   const SnapshotRecord target = read_log_state(store, request.name);
-  const LogAssignmentChange claim{request.node, target.assignment.node};
-  if (target.assignment.node == request.node) return {claim};
+  const LogAssignmentChange pending_change{request.node, target.assignment.node};
+  if (target.assignment.node == request.node) return {pending_change};
   // A log gets its markers before its first record, so each log of the first listing has them in the second.
   const std::vector<std::string> log_names = store.list_children(kPublicationLogsKey);
   const std::vector<std::string> marker_names = store.list_children(kLogNodesKey);
@@ -202,7 +202,7 @@ AssignmentResult assign_log(ObjectStore& store, const AssignmentRequest& request
   const LogStates others = read_related_logs(store, request, target.assignment, log_names, markers);
   const auto variant_sequences = read_case_variant_sequences(store, request.name, target, log_names);
   if (others.empty() && variant_sequences.empty() && !target.assignment.former_nodes.contains(request.node))
-    return {claim};
+    return {pending_change};
   if (!request.may_move) return {.is_deferred = true};
   NodeOrder order = get_node_order(target, request.node);
   for (const auto& [name, state] : others) {

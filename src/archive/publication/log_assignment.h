@@ -27,7 +27,7 @@ struct AssignmentRequest {
 
 struct AssignmentResult {
   // Set if no other log has had the node. The log's next batch must then contain this change.
-  std::optional<LogAssignmentChange> claim;
+  std::optional<LogAssignmentChange> pending_change;
   bool is_deferred = false;  // The node must move, and may_move is false.
 };
 

@@ -91,19 +91,20 @@ void NodePublisher::add_manifest(const Manifest& manifest) {
 }
 
 // A lineage lacks the chains that its node knew to be decided, and may be empty. If the log has lost those
-// links, manifest.base still names an earlier chain.
+// links, manifest.order.start_position still names an earlier chain.
 void NodePublisher::add_manifest_lineage(const Manifest& manifest) {
-  if (node_.chains.is_decided(manifest.position.chain)) return;
-  if (!manifest.lineage.empty()) {
-    Lineage lineage = manifest.lineage;
-    if (manifest.base.chain != kInitialChain &&
-        std::ranges::count(list_named_chains(lineage), manifest.base.chain) == 0)
-      lineage.insert(lineage.begin(), {manifest.base.chain});
+  if (node_.chains.is_decided(manifest.order.position.chain)) return;
+  if (!manifest.order.lineage.empty()) {
+    Lineage lineage = manifest.order.lineage;
+    if (manifest.order.start_position.chain != kInitialChain &&
+        std::ranges::count(list_named_chains(lineage), manifest.order.start_position.chain) == 0)
+      lineage.insert(lineage.begin(), {manifest.order.start_position.chain});
     return add_lineage(lineage, LineageSource::kManifest);
   }
-  ChainHeader header{manifest.position.chain};
-  if (manifest.base.chain != kInitialChain && manifest.base.chain != header.chain)
-    header.after = {manifest.base.chain};
+  ChainHeader header{manifest.order.position.chain};
+  if (manifest.order.start_position.chain != kInitialChain &&
+      manifest.order.start_position.chain != header.chain)
+    header.after = {manifest.order.start_position.chain};
   add_lineage({header}, LineageSource::kLinkedManifest);
 }
 
@@ -122,7 +123,7 @@ std::optional<ChainSummary> NodePublisher::exchange_lineage(const Lineage& linea
 
 void NodePublisher::abandon_predecessors(const Manifest& manifest) {
   streams_.at(manifest.stream).abandon_predecessors(manifest.id);
-  chain_publisher_.force_link(manifest.position.chain);
+  chain_publisher_.force_link(manifest.order.position.chain);
 }
 
 void NodePublisher::refresh_outcomes(std::function<void()> callback) {
@@ -151,7 +152,7 @@ void NodePublisher::restate_outcomes(const std::vector<PublicationOutcome>& outc
     // The report of an orbital node may lack this flag.
     decision.is_order_unproven |=
         decision.kind == DecisionKind::kPublish && !context_.is_recovering &&
-        node_.chains.has_verdict(outcome.manifest.position.chain, ChainVerdict::kAdopt);
+        node_.chains.has_verdict(outcome.manifest.order.position.chain, ChainVerdict::kAdopt);
     // A node of an earlier release has no receipts. Its outcome shows that the log must have a further batch.
     if (position_.epoch == 0 && !context_.is_recovering && decision.kind == DecisionKind::kPublish &&
         decision.sequence > cursors_[outcome.manifest.stream].last_sequence)
@@ -206,14 +207,16 @@ void NodePublisher::update_node() {
   if (is_log_busy_) return;
   IntentRecord intent =
       may_propose && is_caught_up_ ? create_intent(candidates, std::move(chain_update)) : IntentRecord();
-  if (!intent.is_empty()) intent.assignment = claim_;
+  if (!intent.is_empty()) intent.assignment = pending_assignment_;
   if (is_caught_up_ && intent.is_empty())
     context_.record_error(log_error_, std::nullopt, node_.id, std::nullopt);
   if (!intent.is_empty() || !is_caught_up_ || takeover_time_ || !refresh_callbacks_.empty())
     start_batch_job(std::move(intent));
 }
 
-bool NodePublisher::is_assigned() const { return !is_assignable_ || claim_ || assignment_.node == node_.id; }
+bool NodePublisher::is_assigned() const {
+  return !is_assignable_ || pending_assignment_ || assignment_.node == node_.id;
+}
 
 bool NodePublisher::needs_assignment() const {
   return !is_assigned() && !is_assignment_deferred_ &&
@@ -228,10 +231,10 @@ void NodePublisher::start_assignment() {
   const auto result = std::make_shared<AssignmentResult>();
   submit_log_job([this, request, result] { *result = assign_log(context_.object_store, request); },
                  [this, result] {
-                   claim_ = result->claim;
+                   pending_assignment_ = result->pending_change;
                    is_assignment_deferred_ = result->is_deferred;
-                   if (!claim_) is_caught_up_ = false;
-                   if (claim_) context_.client.handle_chain_decisions(node_.id);
+                   if (!pending_assignment_) is_caught_up_ = false;
+                   if (pending_assignment_) context_.client.handle_chain_decisions(node_.id);
                  });
 }
 
@@ -254,8 +257,8 @@ void NodePublisher::set_assignment(const LogAssignment& assignment) {
   assignment_ = assignment;
   const bool has_node = assignment.node == node_.id;
   has_new_lineage_ &= !has_node;
-  claim_.reset();
-  if (has_node && assignment.generation == 0) claim_ = {node_.id, node_.id};
+  pending_assignment_.reset();
+  if (has_node && assignment.generation == 0) pending_assignment_ = {node_.id, node_.id};
 }
 
 std::optional<ChainUpdate> NodePublisher::propose_chain_update() {

@@ -84,7 +84,7 @@ class NodePublisher {
   PublicationLog log_;
   LogPosition position_;
   LogAssignment assignment_;
-  std::optional<LogAssignmentChange> claim_;  // For the next batch.
+  std::optional<LogAssignmentChange> pending_assignment_;  // For the next batch.
   const bool is_assignable_;             // An inbox has one log, and a removed node's log orders nothing.
   bool has_new_lineage_ = false;         // Since the log was last assigned.
   bool is_assignment_deferred_ = false;  // Until the next poll.

@@ -82,8 +82,8 @@ std::optional<PartPipeline::Step> PartPipeline::take_index_step(const IntervalSe
   const auto index = std::make_shared<std::optional<PartIndex>>();
   const auto read_index = [this, index, range = std::exchange(unread_index_range_, {}),
                            reader = options_.open_reader()] {
-    *index =
-        decode_part_index(read_payload(*reader, range, /*verifies_chain=*/true).data.get_view(), content_);
+    *index = decode_part_index(read_payload(*reader, range, /*verifies_hash_chain=*/true).data.get_view(),
+                               content_);
     if (*index) writer_.add_tar_members((*index)->tar_members);
   };
   const auto store_index = [this, index] {
@@ -133,7 +133,7 @@ std::optional<PartPipeline::Step> PartPipeline::take_part_step(const IntervalSet
 PartPipeline::Step PartPipeline::create_verbatim_step(Range range) {
   const auto verified = std::make_shared<VerifiedRange>();
   const auto copy_part = [this, range, verified, reader = options_.open_reader()] {
-    const Fragment fragment = read_payload(*reader, range, /*verifies_chain=*/true);
+    const Fragment fragment = read_payload(*reader, range, /*verifies_hash_chain=*/true);
     writer_.write_part(range.begin / part_bytes_, range.begin, fragment.data.get_view());
     *verified = {range.begin, range.end, fragment.begin_state, fragment.end_state};
   };
@@ -224,10 +224,10 @@ void PartPipeline::record_hashed_prefix() {
 }
 
 // The file's hash verifies a decoded part, so hashing its payload too would only tell which one is corrupt.
-Fragment PartPipeline::read_payload(PayloadReader& reader, Range range, bool verifies_chain) {
+Fragment PartPipeline::read_payload(PayloadReader& reader, Range range, bool verifies_hash_chain) {
   range = round_to_segments(range, content_.payload_bytes);
   try {
-    if (!verifies_chain) return reader.read_fragment(range);
+    if (!verifies_hash_chain) return reader.read_fragment(range);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kMalformedData && error.get_code() != ErrorCode::kNotFound) throw;
   }
@@ -254,7 +254,7 @@ std::vector<PartPipeline::Part> PartPipeline::scan_parts(PayloadReader& reader, 
     if (!locate_next_block() && offset < content_.payload_bytes) {
       const Range range = round_to_segments({offset, offset + read_bytes}, content_.payload_bytes);
       if (range.end > readable_end) break;
-      fragment = read_payload(reader, range, /*verifies_chain=*/false);
+      fragment = read_payload(reader, range, /*verifies_hash_chain=*/false);
     }
     const std::optional<LocatedBlock> block = locate_next_block();
     if (!block || block->get_encoded_bytes() > content_.payload_bytes - offset) {
@@ -284,12 +284,13 @@ PartPipeline::DecodedPart PartPipeline::decode_part(const std::shared_ptr<Payloa
                 range.size(), part.payload_range.size());
   }
   const bool continues_prefix = range.begin > 0 && range.begin == decoded_begin_;
-  const Fragment fragment = read_payload(*reader, part.payload_range, /*verifies_chain=*/continues_prefix);
+  const Fragment fragment =
+      read_payload(*reader, part.payload_range, /*verifies_hash_chain=*/continues_prefix);
   const ByteView input =
       fragment.data.get_view().subspan(part.payload_range.begin - fragment.offset, part.payload_range.size());
   const std::uint64_t buffer_begin = range.begin - (part.entry != nullptr ? range.begin % SHA256_CBLOCK : 0);
   DecodedPart decoded{allocate_file_buffer(buffer_begin, range.end - buffer_begin),
-                      continues_prefix ? fragment.begin_state : kInitialChainState};
+                      continues_prefix ? fragment.begin_state : kInitialHashState};
   const MutableByteView output = decoded.bytes.get_view().last(range.size());
   std::copy_n(input.data(), verbatim_bytes, output.data());
   const IntervalSet base_ranges = decode_block_sequence(

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "archive/object_store/object_store.h"
-#include "archive/publication/chain_verifier.h"
+#include "archive/publication/hash_chain_verifier.h"
 #include "format/content/payload/part_index.h"
 #include "format/content/payload/payload_decoder.h"
 
@@ -63,8 +63,8 @@ class PartPipeline {
     const IndexedPart* entry = nullptr;
   };
   struct DecodedPart {
-    Buffer bytes;                // With an index entry, they start at the preceding multiple of 64.
-    ChainState payload_state{};  // Where the part begins, if that is within the verbatim prefix.
+    Buffer bytes;               // With an index entry, they start at the preceding multiple of 64.
+    HashState payload_state{};  // Where the part begins, if that is within the verbatim prefix.
   };
 
   std::optional<Step> take_hashing_step();
@@ -78,7 +78,7 @@ class PartPipeline {
   void record_hashed_prefix();
 
   // These run on worker threads.
-  Fragment read_payload(PayloadReader& reader, Range range, bool verifies_chain);
+  Fragment read_payload(PayloadReader& reader, Range range, bool verifies_hash_chain);
   std::vector<Part> scan_parts(PayloadReader& reader, Part open_part, std::uint64_t readable_end);
   DecodedPart decode_part(const std::shared_ptr<PayloadReader>& reader, const Part& part);
   void verify_part(const Part& part, const DecodedPart& decoded) const;
@@ -89,7 +89,7 @@ class PartPipeline {
   const std::uint64_t part_bytes_;
   const std::uint64_t verbatim_bytes_;
   const std::uint64_t decoded_begin_;  // Of the first part that has blocks, in both the file and the payload.
-  ChainVerifier verifier_{content_};
+  HashChainVerifier verifier_{content_};
   VerifiedParts verified_parts_;
   std::uint64_t written_bytes_;
   std::map<std::uint64_t, Part> waiting_parts_;  // By payload offset.

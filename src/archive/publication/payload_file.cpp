@@ -9,7 +9,7 @@ void read_payload_as_file(const std::shared_ptr<PayloadReader>& reader, const Co
                           const RangeReader& read_base, const ByteSink& sink) {
   if (content.compression == Compression::kNone) {
     if (content.payload_bytes == 0 ||
-        ChainVerifier(content).verify_part(*reader, {0, content.payload_bytes}, sink))
+        HashChainVerifier(content).verify_part(*reader, {0, content.payload_bytes}, sink))
       return;
     throw Error(ErrorCode::kMalformedData, "the stored bytes of the file with sha256={} are corrupt",
                 format_hex(content.sha256));

@@ -12,9 +12,9 @@ constexpr std::size_t kConcurrentChunkReadCount = 2;  // For each of up to 40 st
 constexpr std::string_view kEncryptedChunkSuffix = ".encrypted";
 
 struct ChunkRecord {
-  ChainState begin_state{};
-  std::vector<ChainState> inner_states;
-  ChainState end_state{};
+  HashState begin_state{};
+  std::vector<HashState> inner_states;
+  HashState end_state{};
   Bytes data;
 
   OBT_FIELDS(begin_state, inner_states, end_state, data)

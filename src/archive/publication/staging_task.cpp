@@ -481,8 +481,8 @@ void StagingTask::write_small_file(const std::shared_ptr<PayloadReader>& reader,
   begin_object(reader.get(), /*is_behind=*/true);
   const Range payload_range{0, content_.payload_bytes};
   if (content_.compression == Compression::kNone) check_verbatim_content();
-  if (!reader ||
-      (is_linked_ ? !ChainVerifier(content_).read_verified_part(*reader, payload_range) : !uses_pipeline()))
+  if (!reader || (is_linked_ ? !HashChainVerifier(content_).read_verified_part(*reader, payload_range)
+                             : !uses_pipeline()))
     throw Error(ErrorCode::kUnavailable, "the payload of {} is absent or corrupt", descriptor_.key);
   if (is_linked_) return;
   check_space(content_.size_bytes, reserved_bytes);
@@ -530,7 +530,7 @@ void StagingTask::write_stream(const std::function<void(const ByteSink&)>& produ
 void StagingTask::decompress_payload(PayloadReader* reader, const ByteSink& sink) const {
   Decompressor decompressor(sink);
   const ByteSink input = [&](ByteView bytes) { decompressor.append_bytes(bytes); };
-  if (!reader || !ChainVerifier(content_).verify_part(*reader, {0, content_.payload_bytes}, input)) {
+  if (!reader || !HashChainVerifier(content_).verify_part(*reader, {0, content_.payload_bytes}, input)) {
     throw Error(ErrorCode::kUnavailable, "the payload of {} changed after its verification", descriptor_.key);
   }
 }

@@ -131,7 +131,7 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   const std::uint64_t part_bytes_;
   Callback callback_;  // Empty once cancelled.
   const RetryCallback retry_callback_;
-  ChainVerifier verifier_;
+  HashChainVerifier verifier_;
   std::shared_ptr<const PayloadCipher> cipher_;  // Of an encrypted source.
   Phase phase_ = Phase::kBegin;
   IntervalSet unverified_ranges_;  // Of the payload, by verifier_.

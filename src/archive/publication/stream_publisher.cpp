@@ -95,7 +95,7 @@ void StreamPublisher::add_manifest(const Manifest& manifest) {
     context_.pending_streams[manifest.id] = this;
     order_.add_transfer(manifest);
     // The cursor does not show whether a push of format version 1 is decided.
-    transfer.may_be_in_log = !context_.is_inbox && !manifest.position;
+    transfer.may_be_in_log = !context_.is_inbox && !manifest.order.position;
     if (transfer.may_be_in_log) unchecked_ids_.push_back(manifest.id);
   } else if (context_.is_inbox &&
              (transfer.manifest.ticket != manifest.ticket || logged_abandonments_.contains(manifest.id))) {
@@ -163,12 +163,13 @@ std::optional<MissingPush> StreamPublisher::find_missing_push() const {
       context_.pending_streams.contains(*obstacle.id))
     return std::nullopt;
   const bool is_same_chain = obstacle.position && obstacle.position.chain == first->position.chain;
-  return MissingPush{{.id = *obstacle.id,
-                      .orbital_node = node_.id,
-                      .stream = get_manifest(first->id).stream,
-                      .position = obstacle.position,
-                      .base = is_same_chain ? first->base : ChainPosition()},
-                     obstacle.position.index > 1 || (is_same_chain && first->base != kVersion1Base)};
+  return MissingPush{
+      {.id = *obstacle.id,
+       .orbital_node = node_.id,
+       .stream = get_manifest(first->id).stream,
+       .order = {.position = obstacle.position,
+                 .start_position = is_same_chain ? first->start_position : ChainPosition()}},
+      obstacle.position.index > 1 || (is_same_chain && first->start_position != kVersion1StartPosition)};
 }
 
 StreamProgress StreamPublisher::advance_stream() {
@@ -201,7 +202,7 @@ void StreamPublisher::supersede_transfers() {
     reset_staging(transfer);
     transfer.is_superseded = transfer.may_be_in_log = true;
     unchecked_ids_.push_back(id);
-    const ChainPosition& position = transfer.manifest.position;
+    const ChainPosition& position = transfer.manifest.order.position;
     if (position && position.chain == cursor_.abandoned_through.chain &&
         position <= cursor_.abandoned_through)
       abandonment_requests_.insert(id);
@@ -253,11 +254,12 @@ void StreamPublisher::report_obstacle() {
 bool StreamPublisher::precedes_released_push(const TransferId& id) const {
   return std::ranges::any_of(released_ids_, [&](const TransferId& released_id) {
     const Manifest& released = get_manifest(released_id);
-    const ChainPosition& position = get_manifest(id).position;
+    const ChainPosition& position = get_manifest(id).order.position;
     return order_.is_before(id, released_id) &&
-           (!node_.chains.has_verdict(released.position.chain, ChainVerdict::kAdopt) || !position ||
-            position.chain == released.position.chain || position.chain == released.base.chain ||
-            std::ranges::count(list_named_chains(released.lineage), position.chain) > 0);
+           (!node_.chains.has_verdict(released.order.position.chain, ChainVerdict::kAdopt) || !position ||
+            position.chain == released.order.position.chain ||
+            position.chain == released.order.start_position.chain ||
+            std::ranges::count(list_named_chains(released.order.lineage), position.chain) > 0);
   });
 }
 
@@ -339,7 +341,7 @@ std::vector<Candidate> StreamPublisher::list_ordered_candidates(StagingLoad& loa
 // The sequence number that a push behind the cursor had if its record is lost, or 0. Each push of a stream
 // consumes one number.
 std::uint64_t StreamPublisher::infer_lost_sequence(const Manifest& manifest) const {
-  const ChainPosition& position = manifest.position;
+  const ChainPosition& position = manifest.order.position;
   const std::uint64_t cursor_sequence = cursor_.last_sequence - cursor_.reserved_count;
   if (!position) return 0;
   if (position.chain == cursor_.position.chain) {
@@ -350,13 +352,13 @@ std::uint64_t StreamPublisher::infer_lost_sequence(const Manifest& manifest) con
   if (context_.is_inbox || context_.object_store.find_log_registry()->get_epoch()->number == 0) return 0;
   const Manifest* first = &manifest;
   std::uint64_t sequence = 1;
-  for (; sequence < cursor_sequence && first->predecessor; ++sequence) {
+  for (; sequence < cursor_sequence && first->order.predecessor; ++sequence) {
     if (const std::uint64_t known_sequence = context_.client.get_predecessor_sequence(*first)) {
       sequence += known_sequence;
       break;
     }
-    if (!transfers_.contains(*first->predecessor)) return 0;
-    first = &get_manifest(*first->predecessor);
+    if (!transfers_.contains(*first->order.predecessor)) return 0;
+    first = &get_manifest(*first->order.predecessor);
   }
   return sequence < cursor_sequence ? sequence : 0;
 }
@@ -379,7 +381,8 @@ void StreamPublisher::prepend_unordered_candidates(std::vector<Candidate>& candi
     }
     const std::uint64_t sequence = transfer.missing_sequence;
     // A push that regains its sequence number has no more proof of its order than at its first publication.
-    const bool is_adopted = node_.chains.has_verdict(transfer.manifest.position.chain, ChainVerdict::kAdopt);
+    const bool is_adopted =
+        node_.chains.has_verdict(transfer.manifest.order.position.chain, ChainVerdict::kAdopt);
     // The store may have the push's file, and have lost only its record.
     const std::uint64_t passed_sequence = infer_lost_sequence(transfer.manifest);
     if (sequence == 0 && passed_sequence > 0) {

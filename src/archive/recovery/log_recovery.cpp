@@ -19,7 +19,7 @@ PublicationOutcome to_restatement(const TransferStatus& status) {
                     .content = status.content,
                     .deadline = status.deadline,
                     .priority = status.priority};
-  manifest.position = status.position;
+  manifest.order.position = status.position;
   return {.manifest = manifest,
           .state = status.state,
           .sequence = status.sequence,

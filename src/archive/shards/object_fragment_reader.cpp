@@ -49,7 +49,7 @@ ObjectFragmentReader::Block ObjectFragmentReader::read_block(std::uint64_t index
               [&](ByteView bytes) { block.bytes.insert(block.bytes.end(), bytes.begin(), bytes.end()); });
   const Error change_error(ErrorCode::kMalformedData, "{} was changed after its publication", location_);
   if (block.bytes.size() != range.size()) throw Error(change_error);
-  Sha256Hasher hasher(index == 0 ? kInitialChainState : block_end_states_[index - 1], range.begin);
+  Sha256Hasher hasher(index == 0 ? kInitialHashState : block_end_states_[index - 1], range.begin);
   for (std::size_t offset = 0; offset < block.bytes.size(); offset += kMinimumSegmentBytes) {
     block.states.push_back(hasher.get_state());
     hasher.append_bytes(

@@ -25,7 +25,7 @@ class ObjectFragmentReader {
  private:
   struct Block {
     Bytes bytes;
-    std::vector<ChainState> states;  // At each multiple of kMinimumSegmentBytes in it, and at its end.
+    std::vector<HashState> states;  // At each multiple of kMinimumSegmentBytes in it, and at its end.
   };
 
   const Block& get_block(std::uint64_t index);
@@ -35,7 +35,7 @@ class ObjectFragmentReader {
   const std::string location_;
   const Content content_;
   std::mutex mutex_;
-  std::vector<ChainState> block_end_states_;
+  std::vector<HashState> block_end_states_;
   std::map<std::uint64_t, Block> cached_blocks_;
 };
 

@@ -12,17 +12,17 @@ std::string format_pulled_base_key(const std::string& owner_name, const BaseKey&
 
 }  // namespace
 
-// The claim is a reference as in shard_sweep.h.
-bool claim_pulled_base(ObjectStore& store, const std::string& owner_name, const PulledBase& claim) {
-  store.create_record(format_pulled_base_key(owner_name, claim.get_key()), encode_record(claim));
-  const Sha256Digest& sha256 = claim.base.file.sha256;
+// The reference follows the protocol of shard_sweep.h.
+bool reference_pulled_base(ObjectStore& store, const std::string& owner_name, const PulledBase& reference) {
+  store.create_record(format_pulled_base_key(owner_name, reference.get_key()), encode_record(reference));
+  const Sha256Digest& sha256 = reference.base.file.sha256;
   const CondemnedKeys condemned = load_condemned_keys(store);
   for (const std::string& key : list_checkpoint_keys(store, sha256)) {
     const auto checkpoint = load_intact_record<CheckpointRecord>(store, key);
     if (!checkpoint) continue;
     const Sha256Digest& payload_sha256 = checkpoint->content.payload_sha256;
     return !condemned.has_key(key) && is_payload_retained(store, payload_sha256, condemned) &&
-           open_pulled_base(store, claim.base.file) != nullptr;
+           open_pulled_base(store, reference.base.file) != nullptr;
   }
   return false;
 }

@@ -1,6 +1,6 @@
-// The claims by which the archive keeps a checkpoint that a node has pulled, as the base of that node's
-// pushes. All claims of one checkpoint share its encoded payload, which ShardCollection keeps while one
-// exists. Functions block and throw Error. See journal/restore-payloads.md.
+// The references through which the archive keeps a checkpoint that a node has pulled, as the base of that
+// node's pushes. All references of one checkpoint share its encoded payload, which ShardCollection keeps
+// while one exists. Functions block and throw Error. See journal/restore-payloads.md.
 #pragma once
 
 #include "archive/object_store/object_store.h"
@@ -18,8 +18,8 @@ struct PulledBase {
   OBT_FIELDS(pull_id, base)
 };
 
-// Creates the claim. Returns whether the store has the encoded checkpoint, which then stays.
-bool claim_pulled_base(ObjectStore& store, const std::string& owner_name, const PulledBase& claim);
+// Creates the reference. Returns whether the store has the encoded checkpoint, which then stays.
+bool reference_pulled_base(ObjectStore& store, const std::string& owner_name, const PulledBase& reference);
 std::optional<PulledBase> find_pulled_base(ObjectStore& store, const std::string& owner_name,
                                            const BaseKey& key);
 void remove_pulled_base(ObjectStore& store, const std::string& owner_name, const BaseKey& key);

@@ -33,7 +33,7 @@ void remove_location(ObjectStore& store, const std::string& key) {
   if (const auto location = load_intact_record<LocationRecord>(store, key);
       location && !location->is_inline()) {
     store.remove_object(location->payload_key);
-    store.remove_object(location->chain_key);
+    store.remove_object(location->hash_chain_key);
   }
   store.remove_record(key);
 }
@@ -60,15 +60,15 @@ void read_any_copy(ObjectStore& store, const Sha256Digest& payload_sha256, const
                                    format_hex(payload_sha256)));
 }
 
-Sha256Digest compute_chain_sha256(ObjectStore& store, const std::string& payload_key,
-                                  const Sha256Digest& payload_sha256) {
+Sha256Digest compute_hash_chain_sha256(ObjectStore& store, const std::string& payload_key,
+                                       const Sha256Digest& payload_sha256) {
   HashChainBuilder builder(kMinimumSegmentBytes);
-  Sha256Hasher chain_hasher;
+  Sha256Hasher state_hasher;
   store.read_object({payload_key}, [&](ByteView bytes) {
     builder.append_bytes(bytes);
-    for (const ChainState& state : builder.take_begin_states()) chain_hasher.append_bytes(state);
+    for (const HashState& state : builder.take_begin_states()) state_hasher.append_bytes(state);
   });
-  if (builder.get_digest() == payload_sha256) return chain_hasher.get_digest();
+  if (builder.get_digest() == payload_sha256) return state_hasher.get_digest();
   throw Error(ErrorCode::kMalformedData, "{} is corrupt: sha256={}, expected {}",
               store.format_location(payload_key), format_hex(builder.get_digest()),
               format_hex(payload_sha256));
@@ -76,10 +76,12 @@ Sha256Digest compute_chain_sha256(ObjectStore& store, const std::string& payload
 
 void verify_copy(ObjectStore& store, const LocationRecord& location, const Sha256Digest& payload_sha256) {
   if (location.is_inline()) return;  // The record's checksum covers it.
-  const auto read_chain = [&](const ByteSink& sink) { store.read_object({location.chain_key}, sink); };
-  if (compute_chain_sha256(store, location.payload_key, payload_sha256) !=
-      compute_streamed_sha256(read_chain))
-    throw Error(ErrorCode::kMalformedData, "{} is corrupt", store.format_location(location.chain_key));
+  const auto read_hash_chain = [&](const ByteSink& sink) {
+    store.read_object({location.hash_chain_key}, sink);
+  };
+  if (compute_hash_chain_sha256(store, location.payload_key, payload_sha256) !=
+      compute_streamed_sha256(read_hash_chain))
+    throw Error(ErrorCode::kMalformedData, "{} is corrupt", store.format_location(location.hash_chain_key));
 }
 
 // A damaged location may name any object.
@@ -91,11 +93,12 @@ std::vector<std::string> list_unlocated_objects(ObjectStore& store,
   std::vector<BlockingJob> jobs;
   for (const std::string& key : locations | std::views::values | std::views::join) {
     jobs.emplace_back([&] {
-      const auto location = load_intact_record<LocationRecord>(store, key, LocationRecord{.chain_key = key});
+      const auto location =
+          load_intact_record<LocationRecord>(store, key, LocationRecord{.hash_chain_key = key});
       const std::scoped_lock lock(mutex);
       if (!location) return;
-      if (location->chain_key == key) names.clear();
-      for (const std::string& object_key : {location->payload_key, location->chain_key})
+      if (location->hash_chain_key == key) names.clear();
+      for (const std::string& object_key : {location->payload_key, location->hash_chain_key})
         names.erase(Path(object_key).parent_path().filename());
     });
   }

@@ -22,8 +22,8 @@ void remove_location(ObjectStore& store, const std::string& key);
 void read_any_copy(ObjectStore& store, const Sha256Digest& payload_sha256, const CopyReader& read_copy);
 // Reads all of payload_key, and returns the SHA-256 of its hash chain. Throws kMalformedData if it is
 // corrupt.
-Sha256Digest compute_chain_sha256(ObjectStore& store, const std::string& payload_key,
-                                  const Sha256Digest& payload_sha256);
+Sha256Digest compute_hash_chain_sha256(ObjectStore& store, const std::string& payload_key,
+                                       const Sha256Digest& payload_sha256);
 // Reads all of the copy. Throws kNotFound or kMalformedData unless it is intact.
 void verify_copy(ObjectStore& store, const LocationRecord& location, const Sha256Digest& payload_sha256);
 

@@ -89,32 +89,34 @@ class PayloadUpload {
                                     std::bind_front(&ChunkPipeline::copy_hasher, &chunks_)});
     chunks_.finish_stream();
     describe_shard_payload(content, encoded, chunks_.get_size(), chunks_.get_digest());
-    guard.protect_keys({payload_.get_key(), chain_.get_key(), format_location_key(content.payload_sha256),
-                        format_checkpoint_key(content.sha256), format_recompressed_key(content.sha256)});
-    const auto expose_chain = [this] {
-      chain_parts_.flush_chunk();
-      chain_.expose_object();
+    guard.protect_keys({payload_.get_key(), hash_chain_.get_key(),
+                        format_location_key(content.payload_sha256), format_checkpoint_key(content.sha256),
+                        format_recompressed_key(content.sha256)});
+    const auto expose_hash_chain = [this] {
+      hash_chain_parts_.flush_chunk();
+      hash_chain_.expose_object();
     };
-    store_.run_jobs(std::to_array<BlockingJob>({[this] { payload_.expose_object(); }, expose_chain}));
+    store_.run_jobs(std::to_array<BlockingJob>({[this] { payload_.expose_object(); }, expose_hash_chain}));
     // Readers prefer the new copy to an equal one, so putting a shard again repairs it.
-    if (create_location(store_, content.payload_sha256, {payload_.get_key(), chain_.get_key()}))
+    if (create_location(store_, content.payload_sha256, {payload_.get_key(), hash_chain_.get_key()}))
       guard.request_later_collection();
     return encoded;
   }
 
  private:
   void append_states(const Fragment& part) {
-    chain_parts_.append_bytes(part.begin_state);
-    for (const ChainState& state : part.inner_states) chain_parts_.append_bytes(state);
+    hash_chain_parts_.append_bytes(part.begin_state);
+    for (const HashState& state : part.inner_states) hash_chain_parts_.append_bytes(state);
   }
 
   ObjectStore& store_;
   ObjectUpload payload_{store_, "payload"};
-  ObjectUpload chain_{store_, "chain"};
-  ChunkAssembler chain_parts_{kMinimumPartBytes, [this](std::uint64_t offset, ByteView part) {
-                                chain_.write_part(offset, part);
-                                chain_parts_.set_chunk_bytes(locate_part(offset + part.size()).size_bytes);
-                              }};
+  ObjectUpload hash_chain_{store_, "chain"};
+  ChunkAssembler hash_chain_parts_{
+      kMinimumPartBytes, [this](std::uint64_t offset, ByteView part) {
+        hash_chain_.write_part(offset, part);
+        hash_chain_parts_.set_chunk_bytes(locate_part(offset + part.size()).size_bytes);
+      }};
   ChunkPipeline chunks_;
 };
 
@@ -135,12 +137,12 @@ void read_located_range(ObjectStore& store, const LocationRecord& location, std:
 
 // The states at the multiples of kMinimumSegmentBytes from range.begin to range.end, and at the payload's
 // end.
-std::vector<ChainState> read_chain_states(ObjectStore& store, const LocationRecord& location,
-                                          const Content& content, Range range) {
+std::vector<HashState> read_hash_states(ObjectStore& store, const LocationRecord& location,
+                                        const Content& content, Range range) {
   const bool is_last = range.end == content.payload_bytes;
   const std::uint64_t first_index = range.begin / kMinimumSegmentBytes;
-  std::vector<ChainState> states(divide_rounding_up(range.size(), kMinimumSegmentBytes) + (is_last ? 0 : 1),
-                                 kInitialChainState);
+  std::vector<HashState> states(divide_rounding_up(range.size(), kMinimumSegmentBytes) + (is_last ? 0 : 1),
+                                kInitialHashState);
   if (location.is_inline()) {
     Bytes payload(content.payload_bytes);
     read_located_range(store, location, /*offset=*/0, payload);
@@ -148,8 +150,8 @@ std::vector<ChainState> read_chain_states(ObjectStore& store, const LocationReco
     builder.append_bytes(payload);
     std::copy_n(builder.take_begin_states().begin() + first_index, states.size(), states.begin());
   } else if (content.payload_bytes > kMinimumSegmentBytes) {
-    store.read_range(location.chain_key, first_index * sizeof(ChainState),
-                     {reinterpret_cast<std::uint8_t*>(states.data()), states.size() * sizeof(ChainState)});
+    store.read_range(location.hash_chain_key, first_index * sizeof(HashState),
+                     {reinterpret_cast<std::uint8_t*>(states.data()), states.size() * sizeof(HashState)});
   }
   if (is_last) states.push_back(content.payload_sha256);
   return states;
@@ -159,10 +161,10 @@ std::vector<ChainState> read_chain_states(ObjectStore& store, const LocationReco
 Fragment read_located_fragment(ObjectStore& store, const LocationRecord& location, const Content& content,
                                const PayloadDescriptor& descriptor, Range range, const std::string& object) {
   Fragment fragment{describe_plaintext(descriptor), range.begin, Buffer::allocate(range.size())};
-  std::vector<ChainState> states;
+  std::vector<HashState> states;
   store.run_jobs(std::to_array<BlockingJob>({
       [&] { read_located_range(store, location, range.begin, fragment.data.get_view()); },
-      [&] { states = read_chain_states(store, location, content, range); },
+      [&] { states = read_hash_states(store, location, content, range); },
   }));
   fragment.begin_state = states.front();
   fragment.end_state = states.back();

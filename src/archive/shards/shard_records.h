@@ -56,12 +56,13 @@ struct NameRecord {
 
 struct LocationRecord {
   std::string payload_key;
-  std::string chain_key;  // Holds the chain state at each multiple of kMinimumSegmentBytes in the payload.
+  std::string
+      hash_chain_key;  // Holds the hash state at each multiple of kMinimumSegmentBytes in the payload.
   Bytes inline_payload;
 
   bool is_inline() const { return payload_key.empty(); }
-  OBT_FIELDS(payload_key, chain_key, inline_payload)
-  OBT_VERSION_1_FIELDS(payload_key, chain_key)
+  OBT_FIELDS(payload_key, hash_chain_key, inline_payload)
+  OBT_VERSION_1_FIELDS(payload_key, hash_chain_key)
 };
 
 struct CheckpointRecord {

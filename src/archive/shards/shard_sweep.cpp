@@ -31,8 +31,8 @@ bool is_location_retained(ObjectStore& store, const std::string& key, const Cond
   if (condemned.has_key(key)) return false;
   const std::optional<LocationRecord> location = load_intact_record<LocationRecord>(store, key);
   if (!location || location->is_inline()) return location.has_value();
-  return !condemned.has_key(location->payload_key) && !condemned.has_key(location->chain_key) &&
-         store.find_absent_objects({location->payload_key, location->chain_key}).empty();
+  return !condemned.has_key(location->payload_key) && !condemned.has_key(location->hash_chain_key) &&
+         store.find_absent_objects({location->payload_key, location->hash_chain_key}).empty();
 }
 
 bool is_payload_retained(ObjectStore& store, const Sha256Digest& payload_sha256,

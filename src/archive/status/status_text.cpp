@@ -14,15 +14,15 @@ TransferStatus describe_manifest(const Manifest& manifest) {
           .content = manifest.content,
           .priority = manifest.priority,
           .deadline = manifest.deadline,
-          .position = manifest.position,
+          .position = manifest.order.position,
           .prefix_bytes = manifest.prefix_bytes,
           .submitted_by = manifest.submitted_by,
-          .abandoned_by = manifest.abandoned_by,
-          .is_superseded = manifest.is_superseded,
+          .abandoned_by = manifest.outcome.abandoned_by,
+          .is_superseded = manifest.outcome.is_superseded,
           .requested_name = parse_restore_request(manifest.name) ? manifest.name : "",
-          .neighbor_bytes = manifest.neighbor_bytes,
-          .kept_file_count = manifest.kept_file_count,
-          .prefetch_bytes = manifest.prefetch_bytes};
+          .neighbor_bytes = manifest.outcome.neighbor_bytes,
+          .kept_file_count = manifest.pull.kept_file_count,
+          .prefetch_bytes = manifest.pull.prefetch_bytes};
 }
 
 TransferStatus describe_outcome(const PublicationOutcome& outcome) {

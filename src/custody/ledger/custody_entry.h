@@ -108,7 +108,7 @@ struct CustodyEntry {
   std::shared_ptr<const PayloadCipher> create_cipher(const KeyRing& keys) const;
   std::uint64_t get_manifest_revision() const { return manifest ? manifest->revision : 0; }
   // Whether its manifest announces a final state, so that no payload needs to move.
-  bool is_closed() const { return manifest && is_final(manifest->state); }
+  bool is_closed() const { return manifest && is_final(manifest->outcome.state); }
   Range get_payload_range() const { return {0, descriptor ? descriptor->size_bytes : 0}; }
 
   // The union of get_ranges(peer, progress) over all peers.

@@ -14,7 +14,7 @@ constexpr Duration kCheckpointDelay = 30ms;
 
 bool is_pull_reply(const Manifest& manifest) {
   return manifest.direction == Direction::kPull && manifest.signer != manifest.orbital_node &&
-         manifest.state != TransferState::kQueued;
+         manifest.outcome.state != TransferState::kQueued;
 }
 
 Ledger::Ledger(NodeContext& context) : context_(context) {

@@ -109,8 +109,8 @@ struct PausedPushes {
   ChainPosition first;
 
   bool contains(const Manifest& manifest) const {
-    return manifest.orbital_node == orbital_node && manifest.position.chain == first.chain &&
-           manifest.position.index >= first.index && manifest.stream == stream;
+    return manifest.orbital_node == orbital_node && manifest.order.position.chain == first.chain &&
+           manifest.order.position.index >= first.index && manifest.stream == stream;
   }
   bool operator==(const PausedPushes&) const = default;
   OBT_FIELDS(orbital_node, stream, first)

@@ -21,7 +21,8 @@ std::uint64_t estimate_lost_ordinal(const ChainOrder& chains, std::uint64_t mini
 
 StreamEntry StreamEntry::from_manifest(const Manifest& manifest) {
   if (manifest.direction == Direction::kPull) return {.id = manifest.id};
-  return {manifest.id, manifest.position, manifest.base, manifest.predecessor, manifest.content.has_value()};
+  return {manifest.id, manifest.order.position, manifest.order.start_position, manifest.order.predecessor,
+          manifest.content.has_value()};
 }
 
 bool StreamCursor::has_passed(const ChainOrder& chains, const ChainPosition& other) const {

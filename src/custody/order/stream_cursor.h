@@ -10,13 +10,13 @@ namespace obt {
 struct StreamEntry {
   TransferId id;
   ChainPosition position;
-  ChainPosition base;
+  ChainPosition start_position;
   std::optional<TransferId> predecessor_id;
   bool has_content = false;
 
   static StreamEntry from_manifest(const Manifest& manifest);
   ChainPosition get_previous_index() const { return {position.chain, position.index - 1}; }
-  ChainPosition get_predecessor() const { return position.index > 1 ? get_previous_index() : base; }
+  ChainPosition get_predecessor() const { return position.index > 1 ? get_previous_index() : start_position; }
 };
 
 // The last push of an ended chain that a survey found in a stream.
@@ -54,7 +54,8 @@ struct StreamCursor {
 
   // Whether a push at `other` can no longer get a sequence number.
   bool has_passed(const ChainOrder& chains, const ChainPosition& other) const;
-  // What keeps the cursor from moving to `entry`, which has a position. A version 1 base is not checked.
+  // What keeps the cursor from moving to `entry`, which has a position. A version 1 start position is not
+  // checked.
   Obstacle find_obstacle(const ChainOrder& chains, const StreamEntry& entry) const;
 
   void add_chain_end(const ChainEnd& end);

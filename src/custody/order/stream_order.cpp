@@ -128,9 +128,9 @@ std::optional<ChainId> StreamOrder::find_chain_after_loss() const {
   StreamCursor known_end = cursor_;
   for (const RankedIds* chain : list_linked_chains()) {
     const StreamEntry& first = entries_.at(chain->begin()->second);
-    const bool is_base_behind =
-        first.base ? first.base != known_end.position && known_end.has_passed(chains_, first.base)
-                   : known_end.last_id || unchained_count_ > 0;
+    const bool is_base_behind = first.start_position ? first.start_position != known_end.position &&
+                                                           known_end.has_passed(chains_, first.start_position)
+                                                     : known_end.last_id || unchained_count_ > 0;
     if (first.position.index == 1 && first.has_content && first.position.chain != known_end.position.chain &&
         is_base_behind)
       result = first.position.chain;

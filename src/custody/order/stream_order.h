@@ -38,7 +38,7 @@ class StreamOrder {
   const StreamEntry* find_first() const;
   Obstacle find_obstacle(const TransferId& id) const;
   bool is_before(const TransferId& id, const TransferId& later_id) const;  // False if that is not yet known.
-  // The last linked chain whose base is behind what the cursor or the pending pushes show.
+  // The last linked chain whose start position is behind what the cursor or the pending pushes show.
   std::optional<ChainId> find_chain_after_loss() const;
   std::vector<ChainEnd> list_chain_ends() const;     // The last pending push of each chain.
   std::vector<TransferId> list_chain_heads() const;  // The first.

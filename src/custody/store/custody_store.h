@@ -59,7 +59,7 @@ class IngestWriter {
 class PayloadReader {
  public:
   virtual ~PayloadReader() = default;
-  // Reads whole segments with their stored chain states. Throws kMalformedData if a checksum fails.
+  // Reads whole segments with their stored hash states. Throws kMalformedData if a checksum fails.
   virtual Fragment read_fragment(Range range) = 0;
   // The file that holds exactly the complete payload, for a hard link; nullopt if there is no such file.
   // The store never modifies a complete payload's file unless release_ranges() is called.

@@ -48,7 +48,8 @@ void check_data_directory_renamed(FileSystem& file_system, const Path& directory
   }
 }
 
-void claim_data_directory(FileSystem& file_system, const Path& directory, NodeId id, std::string_view name) {
+void reserve_data_directory(FileSystem& file_system, const Path& directory, NodeId id,
+                            std::string_view name) {
   const Path path = directory / "node_id";
   const Path copy_path = directory / "node_id.copy";
   const std::optional<NodeId> owner = read_owner(file_system, path);

@@ -15,14 +15,15 @@ constexpr std::uint64_t kFirstDocumentService = 12;
 
 constexpr std::size_t kEndMarkerBytes = 1;
 
-constexpr std::uint64_t kChainBlockType = 200;
-constexpr std::uint64_t kChainBlockNumber = 2;
+constexpr std::uint64_t kHashChainBlockType = 200;
+constexpr std::uint64_t kHashChainBlockNumber = 2;
 constexpr std::uint64_t kInnerStatesBlockType = 202;
 constexpr std::uint64_t kInnerStatesBlockNumber = 4;
 // Added to the segment size in KiB. Release 0.4.0 rejects the bundle for that size.
 constexpr std::uint8_t kEncryptionFlag = 1;
 // Previous node, bundle age and hop count matter only to a node that forwards the same bundle.
-constexpr std::array<std::uint64_t, 5> kKnownBlockTypes = {6, 7, 10, kChainBlockType, kInnerStatesBlockType};
+constexpr std::array<std::uint64_t, 5> kKnownBlockTypes = {6, 7, 10, kHashChainBlockType,
+                                                           kInnerStatesBlockType};
 
 // Only custody ends a transfer, so no relay may expire its bundles, however wrong the creator's clock was.
 constexpr std::uint64_t kLifetimeMs = std::chrono::years(50) / 1ms;
@@ -36,7 +37,7 @@ PrimaryBlock create_primary_block(const BundleAddress& address, std::uint64_t se
           .lifetime_ms = kLifetimeMs};
 }
 
-Bytes encode_chain_block(const Fragment& fragment) {
+Bytes encode_hash_chain_block(const Fragment& fragment) {
   Encoder encoder;
   encoder.write(fragment.end_state);
   if (fragment.offset > 0) encoder.write(fragment.begin_state);
@@ -56,10 +57,10 @@ Bytes encode_chain_block(const Fragment& fragment) {
 }
 
 // Empty if the bundle has no such block.
-std::vector<ChainState> decode_inner_states(const Bundle& bundle, std::size_t expected_count) {
+std::vector<HashState> decode_inner_states(const Bundle& bundle, std::size_t expected_count) {
   const auto block = std::ranges::find(bundle.extensions, kInnerStatesBlockType, &CanonicalBlock::type);
   if (block == bundle.extensions.end()) return {};
-  auto states = decode_value<std::vector<ChainState>>(block->data);
+  auto states = decode_value<std::vector<HashState>>(block->data);
   if (states.size() != expected_count) {
     throw Error(ErrorCode::kMalformedData, "fragment has inner_state_count={}, expected {}", states.size(),
                 expected_count);
@@ -68,11 +69,11 @@ std::vector<ChainState> decode_inner_states(const Bundle& bundle, std::size_t ex
 }
 
 Fragment decode_fragment(const Bundle& bundle, Direction direction) {
-  const auto block = std::ranges::find(bundle.extensions, kChainBlockType, &CanonicalBlock::type);
+  const auto block = std::ranges::find(bundle.extensions, kHashChainBlockType, &CanonicalBlock::type);
   if (block == bundle.extensions.end()) throw Error(ErrorCode::kMalformedData, "fragment has no chain block");
   const auto position = bundle.primary.fragment.value_or(FragmentPosition{0, bundle.payload.size()});
   Decoder decoder(block->data);
-  Fragment fragment{.offset = position.offset, .data = bundle.payload, .begin_state = kInitialChainState};
+  Fragment fragment{.offset = position.offset, .data = bundle.payload, .begin_state = kInitialHashState};
   decoder.read(fragment.end_state);
   if (fragment.offset > 0) decoder.read(fragment.begin_state);
   const auto orbital_node = decoder.read_value<NodeId>();
@@ -136,10 +137,12 @@ EncodedBundle encode_fragment_bundle(const BundleAddress& address, const Fragmen
     primary.flags = 0;
     primary.fragment = {fragment.offset, descriptor.size_bytes};
   }
-  const Bytes chain_block = encode_chain_block(fragment);
+  const Bytes hash_chain_block = encode_hash_chain_block(fragment);
   const Bytes inner_states = encode_value(fragment.inner_states);
   Bundle bundle{.primary = primary,
-                .extensions = {{.type = kChainBlockType, .number = kChainBlockNumber, .data = chain_block}},
+                .extensions = {{.type = kHashChainBlockType,
+                                .number = kHashChainBlockNumber,
+                                .data = hash_chain_block}},
                 .payload_crc_type = payload_crc_type,
                 .payload = fragment.data};
   if (!fragment.inner_states.empty()) {

@@ -28,7 +28,8 @@ struct ChunkPipeline::Workers {
   asio::thread_pool writers;  // Destroyed first, because its tasks wait for the hasher's.
 };
 
-ChunkPipeline::ChunkPipeline(ChunkSteps steps) : steps_(std::move(steps)), chain_(steps_.segment_bytes) {}
+ChunkPipeline::ChunkPipeline(ChunkSteps steps)
+    : steps_(std::move(steps)), hash_chain_(steps_.segment_bytes) {}
 
 ChunkPipeline::~ChunkPipeline() = default;
 
@@ -67,7 +68,7 @@ void ChunkPipeline::finish_stream() {
 
 Sha256Hasher ChunkPipeline::copy_hasher() {
   wait_for_writes();
-  Sha256Hasher hasher = chain_.get_hasher();
+  Sha256Hasher hasher = hash_chain_.get_hasher();
   hasher.append_bytes(buffer_.get_view().first(buffered_bytes_));
   return hasher;
 }
@@ -118,11 +119,11 @@ void ChunkPipeline::wait_for_oldest_chunk() {
 
 void ChunkPipeline::hash_chunk(Fragment& chunk) {
   if (steps_.segment_bytes == 0) return;
-  chain_.append_bytes(chunk.data.get_view());
-  const std::vector<ChainState> states = chain_.take_begin_states();
+  hash_chain_.append_bytes(chunk.data.get_view());
+  const std::vector<HashState> states = hash_chain_.take_begin_states();
   chunk.begin_state = states.front();
   chunk.inner_states.assign(states.begin() + 1, states.end());
-  chunk.end_state = chunk.descriptor.size_bytes > 0 ? chain_.get_digest() : chain_.get_state();
+  chunk.end_state = chunk.descriptor.size_bytes > 0 ? hash_chain_.get_digest() : hash_chain_.get_state();
   if (steps_.record_states) run_step(steps_.record_states, chunk);
 }
 

@@ -39,8 +39,8 @@ class ChunkPipeline {
   void wait_for_writes();                        // Of all chunks but the one that is being filled.
   void finish_stream();                          // Writes the last chunk. An empty stream has none.
 
-  Sha256Hasher copy_hasher();                                      // Has hashed all appended bytes.
-  Sha256Digest get_digest() const { return chain_.get_digest(); }  // Requires finish_stream().
+  Sha256Hasher copy_hasher();                                           // Has hashed all appended bytes.
+  Sha256Digest get_digest() const { return hash_chain_.get_digest(); }  // Requires finish_stream().
   std::uint64_t get_size() const { return chunk_offset_ + buffered_bytes_; }
   std::uint64_t get_pending_bytes() const { return pending_bytes_; }  // Admitted, and perhaps unwritten.
   // Copies the end of an appended range, as far as it is not written yet, and returns the rest of `bytes`.
@@ -62,7 +62,7 @@ class ChunkPipeline {
   bool run_step(const std::function<void(const Fragment&)>& step, const Fragment& chunk);
 
   const ChunkSteps steps_;
-  HashChainBuilder chain_;  // Used by the hashing thread.
+  HashChainBuilder hash_chain_;  // Used by the hashing thread.
   std::atomic<bool> has_failed_ = false;
   mutable std::mutex unwritten_mutex_;
   std::map<std::uint64_t, Buffer> unwritten_buffers_;  // By offset.

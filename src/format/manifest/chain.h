@@ -21,8 +21,8 @@ struct ChainPosition {
   OBT_FIELDS(chain, index)
 };
 
-// The base of a push whose predecessor has format version 1.
-inline constexpr ChainPosition kVersion1Base{kInitialChain, 1};
+// The start position of a push whose predecessor has format version 1.
+inline constexpr ChainPosition kVersion1StartPosition{kInitialChain, 1};
 
 // A clock that reads less has not been set since its reset.
 inline constexpr WallTime kEarliestSetClock = std::chrono::sys_days(std::chrono::year(2020) / 1 / 1);

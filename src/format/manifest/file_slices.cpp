@@ -11,7 +11,7 @@ std::uint64_t compute_slice_bytes(std::uint64_t file_bytes) {
   return std::max(kMinimumSliceBytes, std::bit_ceil(divide_rounding_up(file_bytes, kMaximumSliceCount)));
 }
 
-void SliceStates::add_state(std::uint64_t offset, const ChainState& state) {
+void SliceStates::add_state(std::uint64_t offset, const HashState& state) {
   if (offset == 0 || offset % kMinimumSliceBytes != 0) return;
   states_[offset] = state;
   const std::uint64_t slice_bytes = compute_slice_bytes(states_.rbegin()->first);
@@ -24,8 +24,8 @@ void SliceStates::add_prefix(const SliceStates& other, std::uint64_t prefix_byte
   }
 }
 
-std::vector<ChainState> SliceStates::list_states(std::uint64_t file_bytes) const {
-  std::vector<ChainState> states;
+std::vector<HashState> SliceStates::list_states(std::uint64_t file_bytes) const {
+  std::vector<HashState> states;
   const std::uint64_t slice_bytes = compute_slice_bytes(file_bytes);
   for (std::uint64_t offset = slice_bytes; offset < file_bytes; offset += slice_bytes) {
     if (!states_.contains(offset)) return {};

@@ -15,13 +15,13 @@ std::uint64_t compute_slice_bytes(std::uint64_t file_bytes);
 // Collects the states between the slices of a file whose size is not known yet.
 class SliceStates {
  public:
-  void add_state(std::uint64_t offset, const ChainState& state);  // Ignores an offset within a slice.
+  void add_state(std::uint64_t offset, const HashState& state);  // Ignores an offset within a slice.
   void add_prefix(const SliceStates& other, std::uint64_t prefix_bytes);
   // The value of Content::slice_states. Empty if the file has one slice, or a state is missing.
-  std::vector<ChainState> list_states(std::uint64_t file_bytes) const;
+  std::vector<HashState> list_states(std::uint64_t file_bytes) const;
 
  private:
-  std::map<std::uint64_t, ChainState> states_;  // By offset.
+  std::map<std::uint64_t, HashState> states_;  // By offset.
 };
 
 }  // namespace obt

@@ -7,7 +7,7 @@
 
 namespace obt {
 
-const ChainState& Fragment::get_state_at(std::uint64_t boundary) const {
+const HashState& Fragment::get_state_at(std::uint64_t boundary) const {
   if (boundary == offset) return begin_state;
   if (boundary == get_range().end) return end_state;
   const std::uint64_t index = (boundary - offset) / descriptor.segment_bytes - 1;
@@ -33,11 +33,11 @@ PayloadDescriptor describe_plaintext(PayloadDescriptor descriptor) {
   return descriptor;
 }
 
-std::uint32_t compute_segment_checksum(std::uint64_t offset, const ChainState& begin_state,
-                                       const ChainState& end_state, std::uint32_t data_crc) {
-  std::array<std::uint8_t, 2 * sizeof(ChainState) + sizeof offset> trailer;
+std::uint32_t compute_segment_checksum(std::uint64_t offset, const HashState& begin_state,
+                                       const HashState& end_state, std::uint32_t data_crc) {
+  std::array<std::uint8_t, 2 * sizeof(HashState) + sizeof offset> trailer;
   std::ranges::copy(end_state, std::ranges::copy(begin_state, trailer.begin()).out);
-  boost::endian::store_big_u64(&trailer[2 * sizeof(ChainState)], offset);
+  boost::endian::store_big_u64(&trailer[2 * sizeof(HashState)], offset);
   return compute_crc32c(trailer, data_crc);
 }
 

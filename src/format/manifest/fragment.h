@@ -8,7 +8,7 @@ namespace obt {
 using Sha256Digest = std::array<std::uint8_t, 32>;
 // SHA-256's intermediate state at a segment boundary, big-endian. At offset 0 it is the standard initial
 // value, and at the end of the payload it is the digest.
-using ChainState = std::array<std::uint8_t, 32>;
+using HashState = std::array<std::uint8_t, 32>;
 
 inline constexpr std::uint32_t kMinimumSegmentBytes = 16 * kKibibyte;
 inline constexpr std::uint32_t kMaximumSegmentBytes = 64 * kKibibyte;
@@ -43,17 +43,17 @@ struct Fragment {
   PayloadDescriptor descriptor;
   std::uint64_t offset = 0;  // A multiple of segment_bytes.
   Buffer data;               // Whole segments; the payload's last segment may be short.
-  ChainState begin_state{};
-  ChainState end_state{};
+  HashState begin_state{};
+  HashState end_state{};
   // The states at the boundaries between its segments. If a sender omits them, verify_fragment() fills them.
-  std::vector<ChainState> inner_states;
+  std::vector<HashState> inner_states;
   PayloadTag payload_tag = 0;  // Travels on links. The store does not keep it.
   // compute_segment_checksum() of each segment. An encrypted fragment needs them, because its states prove
   // nothing without the key. Any other has them only if it was read from a custody store.
   std::vector<std::uint32_t> checksums;
 
   Range get_range() const { return {offset, offset + data.size()}; }
-  const ChainState& get_state_at(std::uint64_t boundary) const;  // A segment boundary within get_range().
+  const HashState& get_state_at(std::uint64_t boundary) const;  // A segment boundary within get_range().
   std::size_t count_segments() const;
   Range get_segment_range(std::size_t index) const;  // In payload offsets, as is the next one's argument.
   MutableByteView get_bytes(Range range) const;
@@ -64,8 +64,8 @@ bool is_valid_descriptor(const PayloadDescriptor& descriptor);  // Checks size_b
 bool is_valid_fragment_range(const PayloadDescriptor& descriptor, Range range);
 PayloadDescriptor describe_plaintext(PayloadDescriptor descriptor);
 // data_crc is the CRC-32C of the segment at `offset`.
-std::uint32_t compute_segment_checksum(std::uint64_t offset, const ChainState& begin_state,
-                                       const ChainState& end_state, std::uint32_t data_crc);
+std::uint32_t compute_segment_checksum(std::uint64_t offset, const HashState& begin_state,
+                                       const HashState& end_state, std::uint32_t data_crc);
 std::vector<std::uint32_t> compute_segment_checksums(const Fragment& fragment);  // Requires inner_states.
 // Shares the data. `range` is whole segments of the fragment, in payload offsets. Requires inner_states.
 Fragment slice_fragment(const Fragment& fragment, Range range);

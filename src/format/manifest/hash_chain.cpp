@@ -28,25 +28,25 @@ class ParallelVerifier {
   void add_fragment(Fragment& fragment) {
     const Range range = fragment.get_range();
     const bool is_valid = is_valid_fragment_range(fragment.descriptor, range) &&
-                          (range.begin != 0 || fragment.begin_state == kInitialChainState);
+                          (range.begin != 0 || fragment.begin_state == kInitialHashState);
     const bool is_encrypted = fragment.descriptor.is_encrypted;
     validity_.push_back(is_valid && (!is_encrypted || has_valid_checksums(fragment)));
     if (!is_valid || is_encrypted) return;
     fragment.checksums.clear();  // A peer may have sent any number of them.
 
-    const std::uint64_t chain_bytes = prepare_inner_states(fragment);
-    for (std::uint64_t offset = range.begin; offset < range.end; offset += chain_bytes) {
-      chains_.push_back({&fragment,
-                         validity_.size() - 1,
-                         {offset, std::min(offset + chain_bytes, range.end)},
-                         fragment.get_state_at(offset)});
+    const std::uint64_t run_bytes = prepare_inner_states(fragment);
+    for (std::uint64_t offset = range.begin; offset < range.end; offset += run_bytes) {
+      runs_.push_back({&fragment,
+                       validity_.size() - 1,
+                       {offset, std::min(offset + run_bytes, range.end)},
+                       fragment.get_state_at(offset)});
     }
   }
 
   std::vector<bool> verify_all() {
-    while (!chains_.empty()) {
-      std::erase_if(chains_, [&](const Chain& chain) { return finish_chain(chain); });
-      advance_chains();
+    while (!runs_.empty()) {
+      std::erase_if(runs_, [&](const HashRun& run) { return finish_run(run); });
+      advance_runs();
     }
     return validity_;
   }
@@ -54,11 +54,11 @@ class ParallelVerifier {
  private:
   static constexpr std::size_t kStepBytes = kMinimumSegmentBytes;
 
-  struct Chain {
+  struct HashRun {
     Fragment* fragment;
     std::size_t fragment_index;
     Range remaining;
-    ChainState state;
+    HashState state;
 
     const std::uint8_t* get_data() const {
       return fragment->data.data() + (remaining.begin - fragment->offset);
@@ -66,40 +66,39 @@ class ParallelVerifier {
   };
 
   // Returns false if a whole step remains.
-  bool finish_chain(const Chain& chain) {
-    if (chain.remaining.size() >= kStepBytes) return false;
-    Sha256Hasher hasher(chain.state, chain.remaining.begin);
-    hasher.append_bytes({chain.get_data(), chain.remaining.size()});
-    const bool is_payload_end = chain.remaining.end == chain.fragment->descriptor.size_bytes;
-    const ChainState end_state = is_payload_end ? hasher.get_digest() : hasher.get_state();
-    if (end_state != chain.fragment->get_state_at(chain.remaining.end))
-      validity_[chain.fragment_index] = false;
+  bool finish_run(const HashRun& run) {
+    if (run.remaining.size() >= kStepBytes) return false;
+    Sha256Hasher hasher(run.state, run.remaining.begin);
+    hasher.append_bytes({run.get_data(), run.remaining.size()});
+    const bool is_payload_end = run.remaining.end == run.fragment->descriptor.size_bytes;
+    const HashState end_state = is_payload_end ? hasher.get_digest() : hasher.get_state();
+    if (end_state != run.fragment->get_state_at(run.remaining.end)) validity_[run.fragment_index] = false;
     return true;
   }
 
-  void advance_chains() {
+  void advance_runs() {
     steps_.clear();
-    for (const Chain& chain : chains_) steps_.push_back({chain.get_data(), chain.state});
-    advance_chain_states(steps_, kStepBytes);
+    for (const HashRun& run : runs_) steps_.push_back({run.get_data(), run.state});
+    advance_hash_states(steps_, kStepBytes);
     for (std::size_t index = 0; index < steps_.size(); ++index) {
-      Chain& chain = chains_[index];
-      chain.state = steps_[index].state;
-      chain.remaining.begin += kStepBytes;
-      const std::uint32_t segment_bytes = chain.fragment->descriptor.segment_bytes;
-      if (chain.remaining.empty() || chain.remaining.begin % segment_bytes != 0) continue;
-      chain.fragment->inner_states[(chain.remaining.begin - chain.fragment->offset) / segment_bytes - 1] =
-          chain.state;
+      HashRun& run = runs_[index];
+      run.state = steps_[index].state;
+      run.remaining.begin += kStepBytes;
+      const std::uint32_t segment_bytes = run.fragment->descriptor.segment_bytes;
+      if (run.remaining.empty() || run.remaining.begin % segment_bytes != 0) continue;
+      run.fragment->inner_states[(run.remaining.begin - run.fragment->offset) / segment_bytes - 1] =
+          run.state;
     }
   }
 
-  std::vector<Chain> chains_;
-  std::vector<ChainStep> steps_;
+  std::vector<HashRun> runs_;
+  std::vector<HashStep> steps_;
   std::vector<bool> validity_;
 };
 
 }  // namespace
 
-Sha256Hasher::Sha256Hasher(const ChainState& state, std::uint64_t offset) {
+Sha256Hasher::Sha256Hasher(const HashState& state, std::uint64_t offset) {
   OBT_CHECK(offset % SHA256_CBLOCK == 0);
   SHA256_Init(&context_);
   const std::uint64_t bit_count = 8 * offset;
@@ -112,9 +111,9 @@ Sha256Hasher::Sha256Hasher(const ChainState& state, std::uint64_t offset) {
 
 void Sha256Hasher::append_bytes(ByteView bytes) { SHA256_Update(&context_, bytes.data(), bytes.size()); }
 
-ChainState Sha256Hasher::get_state() const {
+HashState Sha256Hasher::get_state() const {
   OBT_CHECK(context_.num == 0);
-  ChainState state;
+  HashState state;
   for (std::size_t index = 0; index < std::size(context_.h); ++index) {
     boost::endian::store_big_u32(&state[4 * index], context_.h[index]);
   }

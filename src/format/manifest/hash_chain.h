@@ -7,17 +7,17 @@
 
 namespace obt {
 
-inline constexpr ChainState kInitialChainState = {
+inline constexpr HashState kInitialHashState = {
     0x6a, 0x09, 0xe6, 0x67, 0xbb, 0x67, 0xae, 0x85, 0x3c, 0x6e, 0xf3, 0x72, 0xa5, 0x4f, 0xf5, 0x3a,
     0x51, 0x0e, 0x52, 0x7f, 0x9b, 0x05, 0x68, 0x8c, 0x1f, 0x83, 0xd9, 0xab, 0x5b, 0xe0, 0xcd, 0x19};
 
 class Sha256Hasher {
  public:
-  Sha256Hasher() : Sha256Hasher(kInitialChainState, 0) {}
-  Sha256Hasher(const ChainState& state, std::uint64_t offset);  // Resumes at a multiple of 64 bytes.
+  Sha256Hasher() : Sha256Hasher(kInitialHashState, 0) {}
+  Sha256Hasher(const HashState& state, std::uint64_t offset);  // Resumes at a multiple of 64 bytes.
 
   void append_bytes(ByteView bytes);
-  ChainState get_state() const;  // Requires a multiple of 64 bytes so far.
+  HashState get_state() const;  // Requires a multiple of 64 bytes so far.
   Sha256Digest get_digest() const;
 
  private:
@@ -40,10 +40,10 @@ class HashChainBuilder {
 
   void append_bytes(ByteView bytes);
   // The begin states of the segments whose first byte was appended since the last call. The first of all is
-  // kInitialChainState. The last segment's end state is get_digest().
-  std::vector<ChainState> take_begin_states() { return std::exchange(begin_states_, {}); }
+  // kInitialHashState. The last segment's end state is get_digest().
+  std::vector<HashState> take_begin_states() { return std::exchange(begin_states_, {}); }
   Sha256Digest get_digest() const { return hasher_.get_digest(); }
-  ChainState get_state() const { return hasher_.get_state(); }  // Requires a segment boundary.
+  HashState get_state() const { return hasher_.get_state(); }  // Requires a segment boundary.
   const Sha256Hasher& get_hasher() const { return hasher_; }
   std::uint64_t get_size() const { return size_bytes_; }
 
@@ -51,7 +51,7 @@ class HashChainBuilder {
   std::uint32_t segment_bytes_;
   std::uint64_t size_bytes_ = 0;
   Sha256Hasher hasher_;
-  std::vector<ChainState> begin_states_;
+  std::vector<HashState> begin_states_;
 };
 
 // Whether the fragment has a valid descriptor and range, and its data leads from begin_state to end_state.

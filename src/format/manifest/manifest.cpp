@@ -3,8 +3,6 @@
 #include <boost/locale/utf.hpp>
 #include <ranges>
 
-#include "base/security/keyed_hash.h"
-
 namespace obt {
 namespace {
 
@@ -74,14 +72,15 @@ void validate_content(const Manifest& manifest) {
 }
 
 void validate_position(const Manifest& manifest) {
-  const ChainPosition& position = manifest.position;
+  const ChainPosition& position = manifest.order.position;
   const bool is_valid =
-      position ? manifest.direction == Direction::kPush && position.chain != kInitialChain &&
-                     std::max(position.index, manifest.base.index) <= kMaximumChainIndex &&
-                     manifest.base.chain != position.chain &&
-                     (manifest.base || manifest.base.chain == kInitialChain) &&
-                     (manifest.lineage.empty() || manifest.lineage.back().chain == position.chain)
-               : position.chain == kInitialChain && manifest.base == ChainPosition();
+      position
+          ? manifest.direction == Direction::kPush && position.chain != kInitialChain &&
+                std::max(position.index, manifest.order.start_position.index) <= kMaximumChainIndex &&
+                manifest.order.start_position.chain != position.chain &&
+                (manifest.order.start_position || manifest.order.start_position.chain == kInitialChain) &&
+                (manifest.order.lineage.empty() || manifest.order.lineage.back().chain == position.chain)
+          : position.chain == kInitialChain && manifest.order.start_position == ChainPosition();
   if (!is_valid) {
     throw Error(ErrorCode::kInvalidArgument, "transfer {} has an invalid position: chain={} index={}",
                 to_string(manifest.id), format_hex(position.chain), position.index);
@@ -109,27 +108,6 @@ bool has_unsigned_fields(const Manifest& manifest) {
 }
 
 }  // namespace
-
-std::string_view to_string(TransferState state) {
-  return kTransferStateNames.at(static_cast<std::size_t>(state));
-}
-
-std::string_view to_string(Direction direction) {
-  return kDirectionNames.at(static_cast<std::size_t>(direction));
-}
-
-Sha256Digest identify_payload(const Content& content, const PayloadEncryption* encryption) {
-  if (encryption == nullptr) return content.payload_sha256;
-  return compute_keyed_hash<Sha256Digest>(
-      content.payload_sha256, {content.sha256, encryption->key_id, encode_value(content.segment_bytes)});
-}
-
-PayloadTag compute_payload_tag(const Content& content, const PayloadEncryption* encryption) {
-  const Sha256Digest digest = identify_payload(content, encryption);
-  PayloadTag tag = 0;
-  for (const std::uint8_t byte : std::span(digest).first(sizeof(tag))) tag = tag << 8 | byte;
-  return std::max<PayloadTag>(tag ^ content.segment_bytes, 1);
-}
 
 PayloadDescriptor Manifest::get_descriptor() const {
   return {
@@ -162,9 +140,9 @@ void validate_manifest(const Manifest& manifest) {
     validate_file_name(manifest.name);
     validate_file_name(manifest.get_file_name());
   }
-  if (manifest.offered_base) validate_file_name(manifest.offered_base->name);
-  if (!manifest.offered_base_origin.empty()) validate_object_name(manifest.offered_base_origin);
-  if (manifest.predecessor == manifest.id) {
+  if (manifest.pull.offered_base) validate_file_name(manifest.pull.offered_base->name);
+  if (!manifest.pull.offered_base_origin.empty()) validate_object_name(manifest.pull.offered_base_origin);
+  if (manifest.order.predecessor == manifest.id) {
     throw Error(ErrorCode::kInvalidArgument, "transfer {} is its own predecessor", to_string(manifest.id));
   }
   validate_position(manifest);

@@ -24,16 +24,16 @@ class PayloadCipher {
   void encrypt_fragment(Fragment& fragment) const;
   void decrypt_fragment(Fragment& fragment) const;
   // Encrypts or decrypts Content::slice_states.
-  std::vector<ChainState> transform_slice_states(std::vector<ChainState> states) const;
+  std::vector<HashState> transform_slice_states(std::vector<HashState> states) const;
   Bytes transform_member_checksums(Bytes checksums) const;  // Likewise.
 
  private:
   enum class StateKind : std::uint8_t { kPayload, kSlice, kMembers };
 
-  ChainState transform_state(StateKind kind, std::uint64_t position, ChainState state) const;
-  ChainState transform_chain_state(std::uint64_t boundary, const ChainState& state) const;
-  void transform_chain_states(Fragment& fragment) const;
-  void transform_segment(const ChainState& encrypted_end_state, ByteView input, MutableByteView output) const;
+  HashState transform_state(StateKind kind, std::uint64_t position, HashState state) const;
+  HashState transform_hash_state(std::uint64_t boundary, const HashState& state) const;
+  void transform_hash_states(Fragment& fragment) const;
+  void transform_segment(const HashState& encrypted_end_state, ByteView input, MutableByteView output) const;
 
   Aes256Ctr cipher_;
 };

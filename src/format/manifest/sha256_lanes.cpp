@@ -94,11 +94,11 @@ OBT_AVX512_INLINE void compress_block(Lanes* state, Lanes* w) {
 }
 
 // Takes up to kLaneCount steps. Unused lanes repeat the inputs of others.
-OBT_AVX512 void advance_lanes(std::span<ChainStep> steps, std::size_t size_bytes) {
+OBT_AVX512 void advance_lanes(std::span<HashStep> steps, std::size_t size_bytes) {
   const std::uint8_t* inputs[kLaneCount];
   Lanes state[8] = {};
   for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
-    const ChainStep& step = steps[lane % steps.size()];
+    const HashStep& step = steps[lane % steps.size()];
     inputs[lane] = step.data;
     for (std::size_t word = 0; word < 8; ++word)
       state[word][lane] = boost::endian::load_big_u32(&step.state[4 * word]);
@@ -117,7 +117,7 @@ OBT_AVX512 void advance_lanes(std::span<ChainStep> steps, std::size_t size_bytes
 }  // namespace
 #endif
 
-void advance_chain_states(std::span<ChainStep> steps, std::size_t size_bytes) {
+void advance_hash_states(std::span<HashStep> steps, std::size_t size_bytes) {
 #ifdef __x86_64__
   while (steps.size() >= kMinimumLaneCount && __builtin_cpu_supports("avx512bw")) {
     const std::size_t count = std::min(steps.size(), kLaneCount);
@@ -125,7 +125,7 @@ void advance_chain_states(std::span<ChainStep> steps, std::size_t size_bytes) {
     steps = steps.subspan(count);
   }
 #endif
-  for (ChainStep& step : steps) {
+  for (HashStep& step : steps) {
     Sha256Hasher hasher(step.state, 0);
     hasher.append_bytes({step.data, size_bytes});
     step.state = hasher.get_state();

@@ -6,12 +6,12 @@
 
 namespace obt {
 
-struct ChainStep {
+struct HashStep {
   const std::uint8_t* data = nullptr;
-  ChainState state{};
+  HashState state{};
 };
 
 // Advances each step's state over size_bytes of its data, a multiple of 64.
-void advance_chain_states(std::span<ChainStep> steps, std::size_t size_bytes);
+void advance_hash_states(std::span<HashStep> steps, std::size_t size_bytes);
 
 }  // namespace obt

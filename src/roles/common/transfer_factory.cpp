@@ -23,18 +23,18 @@ Manifest TransferFactory::create_manifest(NodeId orbital_node, Direction directi
                                           const Submission& submission) {
   validate_stream_name(submission.stream);
   (direction == Direction::kPush ? validate_file_name : validate_object_name)(submission.name);
-  return {.id = {to_dtn_time_ms(context_.get_wall_time()), ++last_nonce_},
-          .orbital_node = orbital_node,
-          .direction = direction,
-          .stream = submission.stream,
-          .name = submission.name,
-          .deadline = submission.deadline,
-          .if_infeasible = submission.if_infeasible,
-          .priority = submission.priority,
-          .prefix_bytes = submission.prefix_bytes,
-          .submitted_by = submission.token_name == kNodeTokenName ? "" : submission.token_name,
-          .prefetch_bytes = submission.prefetch_bytes,
-          .kept_file_count = submission.kept_file_count};
+  return {
+      .id = {to_dtn_time_ms(context_.get_wall_time()), ++last_nonce_},
+      .orbital_node = orbital_node,
+      .direction = direction,
+      .stream = submission.stream,
+      .name = submission.name,
+      .deadline = submission.deadline,
+      .if_infeasible = submission.if_infeasible,
+      .priority = submission.priority,
+      .prefix_bytes = submission.prefix_bytes,
+      .submitted_by = submission.token_name == kNodeTokenName ? "" : submission.token_name,
+      .pull = {.prefetch_bytes = submission.prefetch_bytes, .kept_file_count = submission.kept_file_count}};
 }
 
 Manifest TransferFactory::create_data_set_manifest(NodeId orbital_node, const Submission& submission,

@@ -88,8 +88,8 @@ CustodyEntry& TransferRegistry::register_transfer(Manifest manifest, const std::
 }
 
 void TransferRegistry::record_abandoning_token(CustodyEntry& entry, const std::string& token_name) {
-  if (!token_name.empty() && entry.manifest->abandoned_by.empty())
-    revise_manifest(entry, [&](Manifest& manifest) { manifest.abandoned_by = token_name; });
+  if (!token_name.empty() && entry.manifest->outcome.abandoned_by.empty())
+    revise_manifest(entry, [&](Manifest& manifest) { manifest.outcome.abandoned_by = token_name; });
 }
 
 void TransferRegistry::revise_manifest(CustodyEntry& entry, const std::function<void(Manifest&)>& change) {
@@ -98,12 +98,13 @@ void TransferRegistry::revise_manifest(CustodyEntry& entry, const std::function<
   // The transfer's age keeps revisions ascending after a rollback.
   const std::uint64_t age_ms =
       subtract_saturating(to_dtn_time_ms(context_.get_wall_time()), entry.id.creation_ms);
-  manifest.revision = std::max(manifest.revision + 1, is_final(manifest.state) ? kFinalRevision : age_ms);
+  manifest.revision =
+      std::max(manifest.revision + 1, is_final(manifest.outcome.state) ? kFinalRevision : age_ms);
   sign_manifest(manifest, context_.self, context_.keys);
   ledger_.merge_manifest(entry, manifest);
   // A final manifest must share a commit with the final status and the removal of the payload, and no other
   // node may learn of it before that commit.
-  if (is_final(manifest.state)) return ledger_.commit_manifest(entry);
+  if (is_final(manifest.outcome.state)) return ledger_.commit_manifest(entry);
   ledger_.commit_changes([] {});
 }
 

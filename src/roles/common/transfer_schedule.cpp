@@ -115,7 +115,7 @@ void TransferSchedule::add_entry(const CustodyEntry& entry) {
 }
 
 void TransferSchedule::set_within_prefetch(const CustodyEntry& entry, bool is_within) {
-  if (entry.manifest->prefetch_bytes == 0 ||
+  if (entry.manifest->pull.prefetch_bytes == 0 ||
       std::exchange(slots_.edit(entry).is_within_prefetch, is_within) == is_within)
     return;
   add_entry(entry);

@@ -22,7 +22,7 @@ class TransferSchedule {
   // when.
   void set_within_prefetch(const CustodyEntry& entry, bool is_within);
   bool exceeds_prefetch(const CustodyEntry& entry) const {
-    return entry.manifest->prefetch_bytes > 0 && !slots_.get(entry.id).is_within_prefetch;
+    return entry.manifest->pull.prefetch_bytes > 0 && !slots_.get(entry.id).is_within_prefetch;
   }
   // The reason to refuse a transfer that is not yet booked, if its policy and its deadline call for that.
   std::optional<std::string> find_refusal_reason(const Manifest& manifest, std::uint64_t payload_bytes);

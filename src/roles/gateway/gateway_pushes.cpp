@@ -1,9 +1,11 @@
 // GatewayRole's handlers for the events of a push. One that meets no fault takes this path:
 //
-// 1. Its fragments are stored: handle_entry_events(), then PublicationDriver::submit_to_publisher().
-// 2. StreamPublisher::advance_staging() starts a StagingTask, which decodes, verifies and writes its parts.
-// 3. NodePublisher::update_node() passes the staged files to PublicationLog::append_batch(), which
-//    creates the intent, exposes them and creates the commit.
+// 1. BundleReceiver::handle_write_outcome() raises kRangesStored for each fragment. The ledger then calls
+//    handle_entry_events(), which leads to PublicationDriver::submit_to_publisher().
+// 2. StreamPublisher::notify_progress() schedules NodePublisher::update_node(). There, advance_staging()
+//    starts a StagingTask, which decodes, verifies and writes the parts.
+// 3. The task's result schedules update_node() again. It passes the staged files to
+//    PublicationLog::append_batch(), which creates the intent, exposes them and creates the commit.
 // 4. PublicationDriver::handle_outcome() stores the final status, and calls handle_push_outcome().
 // 5. It then calls release_push(), which sends the final notices and leads to handle_entry_release(). For
 //    another gateway's commit, ReleaseGate first reads the store.

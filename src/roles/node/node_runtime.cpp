@@ -30,7 +30,7 @@ FileDescriptor lock_data_directory(FileSystem& file_system, const ClusterConfig&
   check_data_directory_renamed(file_system, node.data_directory, node.id, node.name);
   create_directories_durably(file_system, node.data_directory);
   FileDescriptor lock = acquire_lock_file(node.data_directory / "lock");
-  claim_data_directory(file_system, node.data_directory, node.id, node.name);
+  reserve_data_directory(file_system, node.data_directory, node.id, node.name);
   restrict_data_directory(cluster, node);
   return lock;
 }

@@ -35,14 +35,14 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
     if (is_supply_stream(entry.manifest->stream)) statuses_.schedule_updates();
     if (entry.direction != Direction::kPush) return;
     downlink_.add_new_push(entry);
-    pass_claimant_.schedule_update();
+    pass_bidder_.schedule_update();
     notices_.add_push(entry);
     neighbors_.add_push(entry);
     stale_pushes_.add_push(entry);
   });
   statuses_.attribution_observers.add_observer([this](TransferStatus& status) {
     if (const CustodyEntry* entry = agent_.ledger.find_entry(status.id))
-      status.abandoned_by = entry->manifest->abandoned_by;
+      status.abandoned_by = entry->manifest->outcome.abandoned_by;
   });
   schedule_.find_obstacle = [this](const Manifest& manifest) {
     if (manifest.direction != Direction::kPush) return find_path_obstacle();
@@ -77,7 +77,7 @@ void OrbitalRole::handle_entry_events(CustodyEntry& entry, const EntryEvents& ev
   };
   if (is_due({kClaimChanged, kSendAborted, kAuditDue})) bypass_.count_bytes(entry);
   if (is_due(kSendEvents)) {
-    if (entry.direction == Direction::kPush) pass_claimant_.handle_sendable_push();
+    if (entry.direction == Direction::kPush) pass_bidder_.handle_sendable_push();
     downlink_.offer_entry(entry);
   }
   if (is_due(kHoldingEvents)) pull_planner_.handle_holding_change(entry);
@@ -159,7 +159,8 @@ void OrbitalRole::abandon_predecessors(const Abandonment& request, StatusCallbac
       registry_.record_abandoning_token(*other, request.token_name);
       abandon_push(*other);
     }
-    registry_.revise_manifest(*entry, [](Manifest& manifest) { manifest.abandons_predecessors = true; });
+    registry_.revise_manifest(*entry,
+                              [](Manifest& manifest) { manifest.order.abandons_predecessors = true; });
   } else if (entry != nullptr && !entry->is_closed()) {
     inbox_.abandon_predecessors(*entry, request.token_name);
   } else if (const std::optional<TransferStatus> status = catalog_.find_status(id)) {
@@ -180,7 +181,8 @@ std::vector<CustodyEntry*> OrbitalRole::list_predecessors(const CustodyEntry& pu
 }
 
 void OrbitalRole::abandon_push(CustodyEntry& entry) {
-  registry_.revise_manifest(entry, [](Manifest& manifest) { manifest.state = TransferState::kAbandoned; });
+  registry_.revise_manifest(entry,
+                            [](Manifest& manifest) { manifest.outcome.state = TransferState::kAbandoned; });
   // The archive may then have published the file, and it alone can decide.
   if (downlink_.may_archive_have_file(entry)) return;
   statuses_.publish_outcome(
@@ -191,8 +193,8 @@ void OrbitalRole::abandon_push(CustodyEntry& entry) {
 // The new push needs the space now, also if the archive has yet to decide the outcome of this one.
 void OrbitalRole::supersede_push(CustodyEntry& entry, const std::string& token_name) {
   registry_.revise_manifest(entry, [&](Manifest& manifest) {
-    manifest.abandoned_by = token_name;
-    manifest.is_superseded = true;
+    manifest.outcome.abandoned_by = token_name;
+    manifest.outcome.is_superseded = true;
   });
   abandon_push(entry);
   if (!agent_.ledger.get_held_ranges(entry).empty()) agent_.ledger.release_payload(entry);
@@ -243,7 +245,7 @@ void OrbitalRole::handle_final_notice(const MessageOrigin& origin, const FinalNo
   refusals_.acknowledge_refusal(notice.id);
   if (const CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
       entry != nullptr && entry->direction == Direction::kPull && entry->is_closed() &&
-      overrides_outcome(entry->manifest->state, notice.state)) {
+      overrides_outcome(entry->manifest->outcome.state, notice.state)) {
     return agent_.ledger.commit_changes(
         [this, gateway = origin.node, id = notice.id] { statuses_.send_final_notice(gateway, id); });
   }
@@ -283,7 +285,8 @@ void OrbitalRole::apply_final_notice(const FinalNotice& notice) {
 void OrbitalRole::handle_command(const TransferCommand& command) {
   const Manifest& manifest = command.manifest;
   validate_manifest(manifest);
-  if (manifest.orbital_node != agent_.context.self || is_released(manifest.id) || is_final(manifest.state))
+  if (manifest.orbital_node != agent_.context.self || is_released(manifest.id) ||
+      is_final(manifest.outcome.state))
     return;
   CustodyEntry* entry = agent_.ledger.find_entry(manifest.id);
   if (entry == nullptr || entry->is_closed()) return;

@@ -9,7 +9,7 @@
 #include "roles/node/node_role.h"
 #include "roles/orbital/bases/base_reporter.h"
 #include "roles/orbital/bases/base_supplier.h"
-#include "roles/orbital/pass_claimant.h"
+#include "roles/orbital/pass_bidder.h"
 #include "roles/orbital/pull/deferred_pulls.h"
 #include "roles/orbital/pull/offer_receiver.h"
 #include "roles/orbital/pull/pull_planner.h"
@@ -124,7 +124,7 @@ class OrbitalRole final : public TransferEndpoint, private CustodyListener {
   ShardLister shard_lister_{agent_.context, agent_.peers, agent_.router};
   DeferredPulls deferred_pulls_{agent_.context, agent_.ledger, catalog_,     statuses_,
                                 registry_,      inbox_,        shard_lister_};
-  PassClaimant pass_claimant_{agent_, downlink_, pull_planner_};
+  PassBidder pass_bidder_{agent_, downlink_, pull_planner_};
   OutcomeWitness outcome_witness_;
   RefusalReporter refusals_;
   GroundObstacles ground_obstacles_{agent_.context, agent_.peers, [this] { statuses_.schedule_updates(); }};

@@ -83,7 +83,7 @@ void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
                                                      : agent_.ledger.get_held_ranges(entry))
           .count_bytes();
   if (entry.is_tentative) set_custodian(status, agent_.context.self, entry.get_payload_range());
-  const std::optional<TransferId>& predecessor = entry.manifest->predecessor;
+  const std::optional<TransferId>& predecessor = entry.manifest->order.predecessor;
   if (predecessor && agent_.ledger.find_entry(*predecessor) != nullptr && !is_released(*predecessor)) {
     status.blocking_predecessor = predecessor;
   }

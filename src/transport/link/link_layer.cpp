@@ -4,7 +4,7 @@
 #include "transport/link/receive_window.h"
 #include "transport/link/session/aes_gcm.h"
 #include "transport/link/session/datagram_batch.h"
-#include "transport/link/threads/shard_runner.h"
+#include "transport/link/threads/link_set_runner.h"
 
 namespace obt {
 namespace {
@@ -42,20 +42,20 @@ class ThreadedLinkLayer final : public LinkLayer {
 
   void set_announcement(Bytes announcement) override {
     calls_.front().add_callback([this, announcement = std::move(announcement)] {
-      if (RelayShard* relay = runners_.front().find_relay_shard()) relay->set_announcement(announcement);
+      if (RelayLinkSet* relay = runners_.front().find_relay_link_set()) relay->set_announcement(announcement);
     });
   }
 
   void send_neighbor_message(std::vector<NodeId> hops, Buffer message) override {
     calls_.front().add_callback([this, hops = std::move(hops), message = std::move(message)] {
-      if (RelayShard* relay = runners_.front().find_relay_shard())
+      if (RelayLinkSet* relay = runners_.front().find_relay_link_set())
         relay->send_neighbor_message(hops, message);
     });
   }
 
   void send_introduction(NodeId peer, Bytes introduction) override {
     introduction.insert(introduction.begin(), kIntroductionPrefix.begin(), kIntroductionPrefix.end());
-    post_call(peer, [peer, datagram = std::move(introduction)](ShardRunner& runner) {
+    post_call(peer, [peer, datagram = std::move(introduction)](LinkSetRunner& runner) {
       runner.send_datagram(peer, datagram);
     });
   }
@@ -65,11 +65,11 @@ class ThreadedLinkLayer final : public LinkLayer {
   std::uint64_t get_receive_window_bytes() const override { return receive_window_bytes_; }
 
   void request_contact(NodeId peer, MonotonicTime end_time) override {
-    post_call(peer, [=](ShardRunner& runner) { runner.get_shard().request_contact(peer, end_time); });
+    post_call(peer, [=](LinkSetRunner& runner) { runner.get_link_set().request_contact(peer, end_time); });
   }
 
   void maintain_contact(NodeId peer) override {
-    post_call(peer, [=](ShardRunner& runner) { runner.get_shard().maintain_contact(peer); });
+    post_call(peer, [=](LinkSetRunner& runner) { runner.get_link_set().maintain_contact(peer); });
   }
 
   void notify_bundle_ready(NodeId peer) override { supplier_.notify_bundle_ready(peer); }
@@ -78,14 +78,14 @@ class ThreadedLinkLayer final : public LinkLayer {
     const LinkStatus contact = supplier_.get_notified_status(peer);
     OBT_CHECK(contact.state == ContactState::kOpen);
     post_call(peer, [=, number = contact.contact_number,
-                     message = std::move(message)](ShardRunner& runner) mutable {
+                     message = std::move(message)](LinkSetRunner& runner) mutable {
       runner.send_control_message(peer, number, std::move(message), maximum_delay);
     });
   }
 
   void set_beacon_payload(NodeId peer, Bytes payload) override {
-    post_call(peer, [peer, payload = std::move(payload)](ShardRunner& runner) mutable {
-      runner.get_shard().set_beacon_payload(peer, std::move(payload));
+    post_call(peer, [peer, payload = std::move(payload)](LinkSetRunner& runner) mutable {
+      runner.get_link_set().set_beacon_payload(peer, std::move(payload));
     });
   }
 
@@ -95,7 +95,7 @@ class ThreadedLinkLayer final : public LinkLayer {
 
   std::vector<LinkStatus> list_statuses() const override {
     std::vector<LinkStatus> statuses;
-    for (const ShardRunner& runner : runners_) {
+    for (const LinkSetRunner& runner : runners_) {
       for (const LinkStatus& status : runner.list_statuses()) statuses.push_back(reconcile_status(status));
     }
     std::ranges::sort(statuses, {}, &LinkStatus::peer);
@@ -104,7 +104,7 @@ class ThreadedLinkLayer final : public LinkLayer {
 
   RejectedPacketCounts get_rejected_packet_counts() const override {
     RejectedPacketCounts counts;
-    for (const ShardRunner& runner : runners_) counts += runner.get_rejected_packet_counts();
+    for (const LinkSetRunner& runner : runners_) counts += runner.get_rejected_packet_counts();
     return counts;
   }
 
@@ -119,7 +119,7 @@ class ThreadedLinkLayer final : public LinkLayer {
   void queue_bundle(const LinkStatus& contact, QueuedBundle bundle) {
     post_call(contact.peer,
               [peer = contact.peer, number = contact.contact_number, bundle = std::move(bundle)](
-                  ShardRunner& runner) mutable { runner.queue_bundle(peer, number, std::move(bundle)); });
+                  LinkSetRunner& runner) mutable { runner.queue_bundle(peer, number, std::move(bundle)); });
   }
 
   // The client sees no contact state before its handle_contact_state().
@@ -163,7 +163,7 @@ class ThreadedLinkLayer final : public LinkLayer {
   LinkThreads& threads_;
   BundleSupplier supplier_;
   EngineHandle engine_;
-  std::deque<ShardRunner> runners_;  // By thread index, as is the next.
+  std::deque<LinkSetRunner> runners_;  // By thread index, as is the next.
   std::deque<CallbackBatch> calls_;
 };
 

@@ -127,7 +127,7 @@ class LinkClient {
   virtual bool has_transfers() const { return false; }
 };
 
-// What a LinkLayer offers for all peers, and a LinkShard for those of its thread.
+// What a LinkLayer offers for all peers, and a LinkSet for those of its thread.
 class ContactControl {
  public:
   virtual ~ContactControl() = default;

@@ -6,26 +6,25 @@
 namespace obt {
 
 // The most urgent data that a node has yet to send in one direction.
-struct PassClaim {
+struct PassBid {
   std::int32_t priority = 0;
   std::optional<WallTime> deadline;
   WallTime submission_time;
   bool is_admitted = false;  // A deadline counts on the node's own passes.
 
-  bool operator==(const PassClaim&) const = default;
+  bool operator==(const PassBid&) const = default;
   OBT_FIELDS(priority, deadline, submission_time, is_admitted)
 };
 
 // Lower goes first.
-inline auto get_claim_rank(const PassClaim& claim) {
-  return std::tuple(-std::int64_t{claim.priority}, claim.deadline.value_or(WallTime::max()),
-                    claim.submission_time);
+inline auto get_bid_rank(const PassBid& bid) {
+  return std::tuple(-std::int64_t{bid.priority}, bid.deadline.value_or(WallTime::max()), bid.submission_time);
 }
 
 struct PassDemand {
-  std::optional<PassClaim> downlink;
-  std::optional<PassClaim> uplink;
-  // Set once the last data of the downlink's claim has been read ahead: when the link will have sent it.
+  std::optional<PassBid> downlink;
+  std::optional<PassBid> uplink;
+  // Set once the last data of the downlink's bid has been read ahead: when the link will have sent it.
   std::optional<MonotonicTime> downlink_end_time;
   std::uint64_t waiting_push_bytes = 0;  // Those that no contact has read ahead yet.
   bool has_transfers = false;            // They need control messages, also if no data is left.

@@ -71,7 +71,7 @@ bool SharedCapacity::has_effect(Direction direction) const {
          std::ranges::any_of(contacts_, &OpenContact::is_relayed);
 }
 
-// Passes go to the oldest claim, so a node that has a grant keeps it.
+// Passes go to the oldest bid, so a node that has a grant keeps it.
 void SharedCapacity::apply_to_graph(ContactGraph& graph, NodeId orbital_node, WallTime now,
                                     Direction direction, double goodput_fraction) const {
   const Usage& usage = usages_[static_cast<std::size_t>(direction)];

@@ -10,12 +10,13 @@ std::vector<TransferId> UrgencyTable::update_file(WallTime now, const Manifest& 
   const auto [known, is_new] = positions_.try_emplace(manifest.id);
   if (is_new) {
     const std::uint64_t chain_time_ms =
-        chain_times_ms_.try_emplace(manifest.position.chain, manifest.id.creation_ms).first->second;
-    known->second =
-        files_
-            .try_emplace(
-                {{manifest.orbital_node, manifest.stream}, chain_time_ms, manifest.position, manifest.id})
-            .first;
+        chain_times_ms_.try_emplace(manifest.order.position.chain, manifest.id.creation_ms).first->second;
+    known->second = files_
+                        .try_emplace({{manifest.orbital_node, manifest.stream},
+                                      chain_time_ms,
+                                      manifest.order.position,
+                                      manifest.id})
+                        .first;
   }
   File& file = known->second->second;
   const bool has_new_bytes = file.backlog_bytes < backlog_bytes;

@@ -30,7 +30,7 @@ class UrgencyTable {
   SendRank get_rank(const TransferId& id) const;  // Without a finish tag.
 
  private:
-  // The successors of a file may have passed through other stations, so Manifest::predecessor has gaps.
+  // The successors of a file may have passed through other stations, so PushOrder::predecessor has gaps.
   struct Position {
     std::pair<NodeId, std::string> stream;
     std::uint64_t chain_time_ms = 0;

@@ -86,7 +86,7 @@ TEST(SliceStatesTest, ListsTheStatesBetweenAtMostEightSlices) {
     SliceStates states;
     for (std::uint64_t offset = 0; offset <= file_bytes; offset += kMinimumSliceBytes / 2)
       states.add_state(offset, create_state(offset));
-    std::vector<ChainState> expected_states;
+    std::vector<HashState> expected_states;
     const std::uint64_t slice_bytes = compute_slice_bytes(file_bytes);
     for (std::uint64_t offset = slice_bytes; offset < file_bytes; offset += slice_bytes)
       expected_states.push_back(create_state(offset));

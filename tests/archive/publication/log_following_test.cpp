@@ -53,7 +53,7 @@ TEST_F(LogFollowingTest, AssignmentDoesNotReadTheLogOfAnotherId) {
   publish_file(1);
   for (const std::string& name : store.list_children(log.get_key()))
     store.replace_record(log.get_key() + "/" + name, as_bytes("damaged"));
-  EXPECT_TRUE(assign_log(store, {.node = 9, .name = "other", .author = kFirstGateway}).claim);
+  EXPECT_TRUE(assign_log(store, {.node = 9, .name = "other", .author = kFirstGateway}).pending_change);
   EXPECT_THROW(assign_log(store, {.node = kOrbitalNode, .name = "renamed", .author = kFirstGateway}), Error);
 }
 
@@ -61,7 +61,7 @@ TEST_F(LogFollowingTest, AssignmentFindsAFormerLogWithoutMarkers) {
   publish_file(1);
   for (const std::string& name : store.list_children(kLogNodesKey))
     store.remove_record(fmt::format("{}/{}", kLogNodesKey, name));
-  EXPECT_TRUE(assign_log(store, {.node = 9, .name = "other", .author = kFirstGateway}).claim);
+  EXPECT_TRUE(assign_log(store, {.node = 9, .name = "other", .author = kFirstGateway}).pending_change);
   EXPECT_THAT(store.list_children(kLogNodesKey),
               testing::ElementsAre("other+0", "other+9", "sat+0", "sat+1"));
   EXPECT_TRUE(

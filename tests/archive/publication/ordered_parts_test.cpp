@@ -39,7 +39,7 @@ struct InMemoryPayloadReader final : PayloadReader {
   std::optional<Path> get_file_path() const override { return std::nullopt; }
 
   const TestTransfer& transfer;
-  std::vector<ChainState> states;
+  std::vector<HashState> states;
 };
 
 TEST(OrderedPartsTest, LateFirstRangeDelaysLaterPartsOnlyForAnOrderedWriter) {

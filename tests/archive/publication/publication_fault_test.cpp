@@ -238,7 +238,7 @@ TEST(PublicationFaultTest, WaitsWhileAForeignFileOccupiesTheSequenceDirectory) {
   Workload workload(1, kFirstGateway);
   // Beside an empty log, the file would show a loss of records.
   workload.process->publisher->get_node(kOrbitalNode)
-      .exchange_lineage(workload.transfers[0].manifest.lineage);
+      .exchange_lineage(workload.transfers[0].manifest.order.lineage);
   workload.scheduler.run_for(1s);
   const Path directory = workload.stream_directory / "00000001";
   create_directories_durably(workload.disk, directory);

@@ -22,17 +22,17 @@ class PublicationOrderTest : public testing::Test, protected SimulatedMachine {
                                            const std::string& stream = "s") {
     TestTransfer transfer = make_transfer(number, index == 1 ? 0 : number - 1);
     transfer.manifest.stream = stream;
-    transfer.manifest.position = {{2}, index};
-    transfer.manifest.lineage = {{{2}, {kFirstChain}}};
+    transfer.manifest.order.position = {{2}, index};
+    transfer.manifest.order.lineage = {{{2}, {kFirstChain}}};
     return transfer;
   }
 
-  // The first push of the second process, whose disk ends with push base_number.
-  static TestTransfer make_push_after_restart(std::uint64_t number, std::uint64_t base_number) {
-    TestTransfer transfer = make_transfer(number, base_number);
-    transfer.manifest.position = {{2}, 1};
-    transfer.manifest.base = {kFirstChain, base_number};
-    transfer.manifest.lineage = {{kFirstChain}, {.chain = {2}, .parent_push_count = base_number}};
+  // The first push of the second process, whose disk ends with push start_index.
+  static TestTransfer make_push_after_restart(std::uint64_t number, std::uint64_t start_index) {
+    TestTransfer transfer = make_transfer(number, start_index);
+    transfer.manifest.order.position = {{2}, 1};
+    transfer.manifest.order.start_position = {kFirstChain, start_index};
+    transfer.manifest.order.lineage = {{kFirstChain}, {.chain = {2}, .parent_push_count = start_index}};
     return transfer;
   }
 
@@ -178,7 +178,7 @@ TEST_F(PublicationOrderTest, ObstacleIsNeverAPushThatTheClientAbandonedByItself)
 // The disk of push 1 is wiped, and returns after the second process has accepted push 10.
 TEST_F(PublicationOrderTest, AbandoningPredecessorsSparesANewerChainThatAnAdoptionPutsFirst) {
   TestTransfer newer = make_push_after_wipe(10, 1);
-  newer.manifest.lineage = {{{2}}};
+  newer.manifest.order.lineage = {{{2}}};
   gateway->publisher->add_manifest(newer.manifest);
   scheduler.run_for(1s);
   deliver_transfers({make_transfer(1, 0)});
@@ -225,7 +225,7 @@ TEST_F(PublicationOrderTest, IgnoresTheOrderOfIds) {
 
 TEST_F(PublicationOrderTest, RestatedOutcomeOfAnAdoptedChainHasNoProvenOrder) {
   TestTransfer newer = make_push_after_wipe(10, 1);
-  newer.manifest.lineage = {{{2}}};
+  newer.manifest.order.lineage = {{{2}}};
   deliver_transfers({newer});
   deliver_transfers({make_transfer(1, 0)});
   gateway->publisher->get_node(kOrbitalNode).exchange_lineage({{kFirstChain}, {{3}, {ChainId{2}}}});
@@ -244,8 +244,9 @@ TEST_F(PublicationOrderTest, RestatedOutcomeKeepsItsSequenceNumberWithoutItsChai
       .restate_outcomes({{.manifest = make_transfer(2, 1).manifest, .sequence = 2, .is_missing = true}},
                         [&] { gateway->publisher->set_recovering(false); });
   TestTransfer successor = make_push_after_restart(10, 2);
-  successor.manifest.lineage.clear();
-  gateway->publisher->get_node(kOrbitalNode).set_disk_history({}, {{successor.manifest.position.chain}});
+  successor.manifest.order.lineage.clear();
+  gateway->publisher->get_node(kOrbitalNode)
+      .set_disk_history({}, {{successor.manifest.order.position.chain}});
   deliver_transfers({successor});
   EXPECT_TRUE(gateway->outcomes.at({2, 0}).is_missing);
   EXPECT_THAT(list_names("/archive/objects/sat/s"), ElementsAre("00000003"));

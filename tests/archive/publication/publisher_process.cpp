@@ -25,9 +25,9 @@ TestTransfer make_transfer(std::uint64_t number, std::uint64_t predecessor_numbe
                                        .sha256 = digest,
                                        .payload_bytes = payload.size(),
                                        .payload_sha256 = digest},
-                    .position = {kFirstChain, predecessor_number + 1}};
-  manifest.lineage = {{kFirstChain}};
-  if (predecessor_number > 0) manifest.predecessor = TransferId{predecessor_number, 0};
+                    .order = {.position = {kFirstChain, predecessor_number + 1}}};
+  manifest.order.lineage = {{kFirstChain}};
+  if (predecessor_number > 0) manifest.order.predecessor = TransferId{predecessor_number, 0};
   return {manifest, std::move(payload)};
 }
 
@@ -37,8 +37,8 @@ TestTransfer make_transfer(std::uint64_t number, std::uint64_t predecessor_numbe
 
 TestTransfer convert_to_pull(TestTransfer transfer) {
   transfer.manifest.direction = Direction::kPull;
-  transfer.manifest.position = {};
-  transfer.manifest.lineage.clear();
+  transfer.manifest.order.position = {};
+  transfer.manifest.order.lineage.clear();
   return transfer;
 }
 
@@ -54,7 +54,7 @@ PublisherProcess::PublisherProcess(VirtualScheduler& scheduler, const ClusterCon
   }
   store->visit_records(RecordTable::kCatalog, [this](ByteView /*key*/, ByteView value) {
     const auto manifest = decode_stored_value<Manifest>(value);
-    outcomes[manifest.id] = {manifest, manifest.state, manifest.sequence};
+    outcomes[manifest.id] = {manifest, manifest.outcome.state, manifest.outcome.sequence};
   });
   const PublisherEnvironment environment{cluster, self, loop, random, file_system, *store, problems};
   publisher =
@@ -65,7 +65,7 @@ void PublisherProcess::write_payload(const TestTransfer& transfer, const Interva
   const ByteView payload = transfer.payload;
   HashChainBuilder builder(kMaximumSegmentBytes);
   builder.append_bytes(payload);
-  std::vector<ChainState> states = builder.take_begin_states();
+  std::vector<HashState> states = builder.take_begin_states();
   states.push_back(builder.get_digest());
   for (const Range& range : ranges& Range{0, payload.size()}) {
     for (std::uint64_t begin = range.begin; begin < range.end; begin += kMaximumFragmentBytes) {
@@ -113,8 +113,8 @@ std::vector<std::uint64_t> PublisherProcess::list_visible_numbers() const {
 
 void PublisherProcess::handle_outcome(const PublicationOutcome& outcome) {
   Manifest manifest = outcome.manifest;
-  manifest.state = outcome.state;
-  manifest.sequence = outcome.sequence;
+  manifest.outcome.state = outcome.state;
+  manifest.outcome.sequence = outcome.sequence;
   OBT_CHECK(outcomes.try_emplace(manifest.id, outcome).first->second.state == outcome.state);
   store->put_record(RecordTable::kCatalog, encode_value(manifest.id), encode_stored_value(manifest));
   store->remove_payload(manifest.id);

@@ -22,7 +22,7 @@ class ShardStoreTest : public BackendTest {
                             std::uint32_t segment_bytes = kMaximumSegmentBytes) {
     const PayloadDescriptor descriptor{{1, 1}, 1, Direction::kPull, content.payload_bytes, segment_bytes};
     Bytes payload;
-    ChainState state = kInitialChainState;
+    HashState state = kInitialHashState;
     while (payload.size() < content.payload_bytes) {
       const Range range{payload.size(), std::min(payload.size() + 31 * segment_bytes, content.payload_bytes)};
       Fragment fragment = archive.read_shard_fragment(content, descriptor, range, /*object=*/"");

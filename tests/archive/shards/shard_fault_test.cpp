@@ -174,12 +174,12 @@ class ShardFaultRun {
   void hold_pulled_base(ObjectStore& store) {
     const BaseFile file{1, "model", files_.back().size(), compute_sha256(files_.back())};
     const std::string owner_name = std::to_string(scheduler_.advance_step());
-    const PulledBase claim{.base = {file}};
-    if (claim_pulled_base(store, owner_name, claim)) {
+    const PulledBase reference{.base = {file}};
+    if (reference_pulled_base(store, owner_name, reference)) {
       scheduler_.sleep_for(random_.draw_integer(0, 2000));
       EXPECT_TRUE(is_pulled_base_intact(*reliable_store_, file));
     }
-    remove_pulled_base(store, owner_name, claim.get_key());
+    remove_pulled_base(store, owner_name, reference.get_key());
   }
 
   // A put that has failed may take effect later, but must not replace one that began after its failure.

@@ -24,7 +24,7 @@ struct PayloadIdentityTest : CustodyFixture {
     const Content content = create_content(fill_byte);
     const Fragment fragment{.descriptor = {kId, kSatellite, Direction::kPull, kSegmentBytes, kSegmentBytes},
                             .data = Buffer::copy_from(Bytes(kSegmentBytes, fill_byte)),
-                            .begin_state = kInitialChainState,
+                            .begin_state = kInitialHashState,
                             .end_state = content.sha256,
                             .payload_tag = has_tag ? compute_payload_tag(content) : 0};
     get_agent().receiver.handle_fragment(kGateway, fragment);

@@ -14,11 +14,12 @@ ChainPosition get_position(std::uint64_t number) {
 }
 
 Manifest make_push(std::uint64_t number, std::uint64_t predecessor_number) {
-  Manifest manifest{.id = {number, 0}, .content = Content(), .position = get_position(number)};
+  Manifest manifest{.id = {number, 0}, .content = Content(), .order = {.position = get_position(number)}};
   if (predecessor_number == 0) return manifest;
-  manifest.predecessor = TransferId{predecessor_number, 0};
-  if (manifest.position.index == 1)
-    manifest.base = predecessor_number < 10 ? kVersion1Base : get_position(predecessor_number);
+  manifest.order.predecessor = TransferId{predecessor_number, 0};
+  if (manifest.order.position.index == 1)
+    manifest.order.start_position =
+        predecessor_number < 10 ? kVersion1StartPosition : get_position(predecessor_number);
   return manifest;
 }
 
@@ -149,7 +150,7 @@ TEST_F(StreamOrderTest, ChainEndNamesThePredecessorOfALostPush) {
   link_chains(2);
   cursor.add_chain_end({{11, 0}, get_position(11)});
   Manifest lost_push = make_push(21, 11);
-  lost_push.predecessor.reset();
+  lost_push.order.predecessor.reset();
   order.add_transfer(lost_push);
   EXPECT_EQ(find_obstacle(21).id, (TransferId{11, 0}));
 }

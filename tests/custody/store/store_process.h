@@ -63,7 +63,7 @@ struct StoreProcess {
     wait_for_commit();
   }
 
-  // Whether `ranges` read back with the payload's bytes and chain states.
+  // Whether `ranges` read back with the payload's bytes and hash states.
   testing::AssertionResult can_read(const Fragment& payload, const IntervalSet& ranges) {
     for (const Range range : ranges) {
       const Fragment expected = slice_fragment(payload, range);

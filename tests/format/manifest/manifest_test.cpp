@@ -62,7 +62,7 @@ TEST(ManifestTest, RejectsInconsistentFields) {
   manifests[2].content->segment_bytes = 0;
   manifests[3].content->payload_bytes = 4;
   manifests[4].content->size_bytes = manifests[4].content->payload_bytes = kMaximumPayloadBytes + 1;
-  manifests[5].predecessor = manifests[5].id;
+  manifests[5].order.predecessor = manifests[5].id;
   for (const Manifest& manifest : manifests) EXPECT_THROW(validate_manifest(manifest), Error);
 }
 

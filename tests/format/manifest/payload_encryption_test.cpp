@@ -152,7 +152,7 @@ TEST_F(PayloadSecretTest, EachPushHasItsOwnSecretWhichOnlyGatewaysOpen) {
 }
 
 TEST_F(PayloadSecretTest, SliceStatesLeaveTheContentAndAreEncrypted) {
-  const std::vector<ChainState> states{{1, 2, 3, 4, 5, 6, 7, 8}, {1, 2, 3, 4, 5, 6, 7, 8}};
+  const std::vector<HashState> states{{1, 2, 3, 4, 5, 6, 7, 8}, {1, 2, 3, 4, 5, 6, 7, 8}};
   manifest.content->slice_states = states;
   const Bytes member_checksums(20, 1);
   manifest.content->member_checksums = member_checksums;

@@ -14,7 +14,7 @@ inline Fragment generate_payload(std::uint64_t seed, std::uint64_t size_bytes,
   SeededRandom(seed).fill_bytes(payload.data.get_view());
   HashChainBuilder builder(segment_bytes);
   builder.append_bytes(payload.data.get_view());
-  const std::vector<ChainState> states = builder.take_begin_states();
+  const std::vector<HashState> states = builder.take_begin_states();
   payload.begin_state = states.front();
   payload.inner_states.assign(states.begin() + 1, states.end());
   payload.end_state = builder.get_digest();

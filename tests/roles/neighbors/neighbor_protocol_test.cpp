@@ -47,7 +47,7 @@ TEST(NeighborTicketTest, OnlyAGatewaysReplyToTheRequestingNodeIsATicket) {
     Manifest reply{.orbital_node = kPuller,
                    .direction = Direction::kPull,
                    .content = Content{.sha256 = {1}},
-                   .state = TransferState::kActive};
+                   .outcome = {.state = TransferState::kActive}};
     sign_manifest(reply, signer, NodeKeyRing(create_seeded_key_set(signer)));
     return reply;
   };
@@ -76,7 +76,7 @@ TEST(FetcherElectionTest, NoTwoNodesYieldToEachOtherAndNoneYieldsToAStalledOne) 
   for (const FetchCandidate& first : candidates) {
     for (const FetchCandidate& second : candidates) {
       if (!should_yield(first, second)) continue;
-      EXPECT_FALSE(should_yield(second, first) || second.is_stalled || first.claim.is_admitted);
+      EXPECT_FALSE(should_yield(second, first) || second.is_stalled || first.bid.is_admitted);
     }
   }
   EXPECT_TRUE(should_yield({2}, {1}));

@@ -27,7 +27,7 @@ Manifest create_manifest(const Bytes& content) {
 }
 
 EncodedBundle encode_whole_payload(const PayloadDescriptor& descriptor, const Bytes& content) {
-  Fragment fragment{descriptor, 0, Buffer::copy_from(content), kInitialChainState, compute_sha256(content)};
+  Fragment fragment{descriptor, 0, Buffer::copy_from(content), kInitialHashState, compute_sha256(content)};
   fragment.checksums = compute_segment_checksums(fragment);
   return encode_fragment_bundle({kStation, kGateway, kSimulationEpoch}, fragment);
 }
@@ -126,7 +126,7 @@ TEST(HostileStationTest, CannotAnswerAPullWithItsOwnContent) {
   Manifest reply = create_manifest(content);
   reply.id = fleet.pull_object().id;
   reply.direction = Direction::kPull;
-  reply.state = TransferState::kActive;
+  reply.outcome.state = TransferState::kActive;
   sign_manifest(reply, kGateway, fleet.get_hostile_keys());
 
   ASSERT_TRUE(fleet.send_message(kSatellite, encode_message(ManifestList{{reply}})));

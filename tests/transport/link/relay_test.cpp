@@ -30,7 +30,7 @@ struct RelayedContactTest : testing::Test, TestNetwork {
     set_plan({{.downlink_mbps = 10}});
     set_passes({{.downlink_mbps = 10}});
     connect_nodes(kOrbital, kSource, {.rate = rate, .delay = 12ms});
-    get_link(kSource).set_pass_demand({.downlink = PassClaim()});
+    get_link(kSource).set_pass_demand({.downlink = PassBid()});
     offer_bundles(kSource, kStation);
   }
 
@@ -161,11 +161,11 @@ struct CircuitTableTest : testing::Test, TestNetwork, NeighborLinks {
   }
 
   // The circuit goes from node 2 to node 3, and the later hops offer downstream_mbps.
-  void open_circuit(NodeId source, const PassClaim& claim, double downstream_mbps) {
+  void open_circuit(NodeId source, const PassBid& bid, double downstream_mbps) {
     table.handle_request(2, {.circuit = {source, 100},
                              .number = 1,
                              .remaining_hops = {3},
-                             .downlink = claim,
+                             .downlink = bid,
                              .limits = {kUnlimitedShare},
                              .send_time = loop.get_wall_time()});
     table.handle_grant(3, {{source, 100}, 1, {BitRate::from_mbps(downstream_mbps)}});

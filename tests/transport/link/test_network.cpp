@@ -19,7 +19,7 @@ EncodedBundle create_bundle(const BundleAddress& address, std::uint64_t token, s
                 .payload_crc_type = CrcType::kNone,
                 .payload = content.get_slice(token % kContentOffsetCount, payload_bytes)};
   const std::size_t inner_state_bytes =
-      (std::max<std::size_t>(payload_bytes, 1) - 1) / kSegmentBytes * sizeof(ChainState);
+      (std::max<std::size_t>(payload_bytes, 1) - 1) / kSegmentBytes * sizeof(HashState);
   padding.resize(padding.size() + RecordingClient::kBundleOverheadBytes + inner_state_bytes + payload_bytes -
                  encode_bundle(bundle).size());
   bundle.extensions[0].data = padding;

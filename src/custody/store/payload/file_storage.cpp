@@ -191,8 +191,8 @@ bool FileStorage::restore_records(Range range, std::vector<SegmentRecord>& recor
   return are_intact;
 }
 
-std::optional<ChainState> FileStorage::find_state(std::uint64_t offset) const {
-  if (offset == 0) return kInitialChainState;
+std::optional<HashState> FileStorage::find_state(std::uint64_t offset) const {
+  if (offset == 0) return kInitialHashState;
   const std::uint64_t index = offset / get_descriptor().segment_bytes - 1;
   SegmentRecord record = files_.read_records(index, 1).front();
   return correct_segment_record(record, index) ? std::optional(record.end_state) : std::nullopt;
@@ -202,7 +202,7 @@ std::optional<ChainState> FileStorage::find_state(std::uint64_t offset) const {
 void FileStorage::recompute_records(Range range) {
   const PayloadDescriptor& descriptor = get_descriptor();
   std::uint64_t offset = get_stripe(range.begin).begin;
-  std::optional<ChainState> state;
+  std::optional<HashState> state;
   while (!(state = find_state(offset))) offset = get_stripe(offset - 1).begin;
   for (; offset < range.end; offset = get_stripe(offset).end) {
     Fragment stripe{descriptor, offset, read_segments(get_stripe(offset)).data, *state};

@@ -45,7 +45,7 @@ class FileStorage final : public PayloadStorage {
 
   std::uint64_t get_backup_index(std::uint64_t offset) const;
   bool restore_records(Range range, std::vector<SegmentRecord>& records);
-  std::optional<ChainState> find_state(std::uint64_t offset) const;
+  std::optional<HashState> find_state(std::uint64_t offset) const;
   void recompute_records(Range range);
   void prepare_files();
   OpenFiles begin_writes();

@@ -99,7 +99,7 @@ std::map<std::uint64_t, Bytes> PayloadStorage::repair_stripe(Range stripe) {
 
   std::map<std::uint64_t, Bytes> repaired_segments;
   for (std::size_t index = 0; index < erasures.size(); ++index) {
-    if (!erasures[index].expected_crc) continue;  // Without its record, it has no chain states.
+    if (!erasures[index].expected_crc) continue;  // Without its record, it has no hash states.
     const std::uint64_t offset = stripe.begin + erasures[index].index * descriptor_.segment_bytes;
     spdlog::warn("event=segment_repaired id={} offset={}", to_string(descriptor_.id), offset);
     try {

@@ -1,4 +1,4 @@
-// What the store keeps beside each segment: its chain states and its checksum.
+// What the store keeps beside each segment: its hash states and its checksum.
 #pragma once
 
 #include <boost/endian/arithmetic.hpp>
@@ -10,8 +10,8 @@ namespace obt {
 
 // The memory layout is the disk format. Both states are kept, because adjacent fragments may disagree.
 struct SegmentRecord {
-  ChainState begin_state{};
-  ChainState end_state{};
+  HashState begin_state{};
+  HashState end_state{};
   boost::endian::little_uint32_t data_crc = 0;
   boost::endian::little_uint32_t record_crc = 0;  // Of the fields above, seeded with the segment index.
 

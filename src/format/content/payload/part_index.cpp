@@ -98,7 +98,7 @@ bool verify_part_states(const FileState& begin, ByteView bytes, const IndexedPar
   struct Slice {
     std::uint64_t size_bytes = 0;
     FileState begin;
-    ChainState end_state;
+    HashState end_state;
   };
   std::vector<Slice> slices;
   FileState previous = begin;
@@ -108,15 +108,15 @@ bool verify_part_states(const FileState& begin, ByteView bytes, const IndexedPar
   }
   // The slices advance in lockstep, and the shortest leaves first.
   std::ranges::sort(slices, std::greater(), &Slice::size_bytes);
-  std::vector<ChainStep> steps;
+  std::vector<HashStep> steps;
   steps.reserve(slices.size());
   for (const Slice& slice : slices)
     steps.push_back({bytes.data() + (slice.begin.offset - begin.offset), slice.begin.state});
   for (std::uint64_t hashed_bytes = 0; !steps.empty(); steps.pop_back()) {
     const Slice& shortest = slices[steps.size() - 1];
     const std::uint64_t step_bytes = shortest.size_bytes - std::exchange(hashed_bytes, shortest.size_bytes);
-    advance_chain_states(steps, step_bytes);
-    for (ChainStep& step : steps) step.data += step_bytes;
+    advance_hash_states(steps, step_bytes);
+    for (HashStep& step : steps) step.data += step_bytes;
     if (steps.back().state != shortest.end_state) return false;
   }
   return true;

@@ -18,7 +18,7 @@ std::uint64_t compute_part_bytes(std::uint64_t file_bytes);
 // The state of the file's SHA-256 at a multiple of 64 bytes.
 struct FileState {
   std::uint64_t offset = 0;
-  ChainState state = kInitialChainState;
+  HashState state = kInitialHashState;
 
   OBT_FIELDS(offset, state)
 };

@@ -10,7 +10,7 @@ namespace {
 enum class Lie { kSilence, kWrongData, kConsistentData, kWrongSize };
 
 // Only a comparison with the adjacent ranges, or with the file's digest, then shows that the data is wrong.
-void recompute_chain_states(Fragment& fragment) {
+void recompute_hash_states(Fragment& fragment) {
   Sha256Hasher hasher(fragment.begin_state, fragment.offset);
   hasher.append_bytes(fragment.data.get_view());
   fragment.inner_states.clear();
@@ -32,7 +32,7 @@ FragmentFilter create_lying_filter(SeededRandom& random) {
     if (lie == kConsistentData && fragment.descriptor.is_encrypted) {
       fragment.checksums = compute_segment_checksums(fragment);
     } else if (lie == kConsistentData) {
-      recompute_chain_states(fragment);
+      recompute_hash_states(fragment);
     }
     if (lie == kWrongSize) fragment.data = fragment.data.get_slice(0, fragment.data.size() / 2);
     return lie != kSilence;

@@ -48,7 +48,7 @@ void ReplyTable::renew_reply(CustodyEntry& entry) {
 
 std::optional<Reason> ReplyTable::find_missing_object_reason(const CustodyEntry& entry) const {
   const Manifest* reply = find_reply(entry.id);
-  if (reply == nullptr || reply->state != TransferState::kFailed || entry.find_content() != nullptr)
+  if (reply == nullptr || reply->outcome.state != TransferState::kFailed || entry.find_content() != nullptr)
     return std::nullopt;
   return Reason{ReasonCode::kObjectMissing,
                 fmt::format("the object \"{}\" does not exist in the archive{}", reply->name,

@@ -8,14 +8,14 @@ namespace obt {
 
 BaseConfirmer::BaseConfirmer(const NodeContext& context, MessageRouter& router, const Catalog& catalog,
                              ObjectStore& store, EncodingQueue& encoder, HistoryPredicate is_history_known,
-                             std::function<void(NodeId)> handle_claim)
+                             std::function<void(NodeId)> handle_pulled_base)
     : context_(context),
       router_(router),
       catalog_(catalog),
       store_(store),
       encoder_(encoder),
       is_history_known_(std::move(is_history_known)),
-      handle_claim_(std::move(handle_claim)) {
+      handle_pulled_base_(std::move(handle_pulled_base)) {
   router_.add_handler<BaseOffer>(std::bind_front(&BaseConfirmer::handle_offer, this));
 }
 
@@ -44,7 +44,7 @@ void BaseConfirmer::handle_offer(const MessageOrigin& origin, const BaseOffer& o
       }
     }
     for (const PulledBase& pulled : offer.pulled_bases) {
-      if (claim_pulled_base(store_, name, pulled)) {
+      if (reference_pulled_base(store_, name, pulled)) {
         reply->retained_keys.push_back(pulled.get_key());
       } else {
         absent_bases->push_back(pulled);
@@ -57,9 +57,10 @@ void BaseConfirmer::handle_offer(const MessageOrigin& origin, const BaseOffer& o
     if (has_ended) encoded_keys.insert(key);
   }
   const auto send_reply = [this, reply, absent_bases, encoded_keys, node = origin.node,
-                           has_claims = !offer.pulled_bases.empty()](const std::optional<Error>& error) {
+                           has_pulled_bases =
+                               !offer.pulled_bases.empty()](const std::optional<Error>& error) {
     busy_nodes_.erase(node);
-    if (has_claims) handle_claim_(node);
+    if (has_pulled_bases) handle_pulled_base_(node);
     if (error) return spdlog::debug("event=base_confirmation_failed error=\"{}\"", error->what());
     for (const PulledBase& pulled : *absent_bases) {
       if (parse_restore_path(pulled.base.origin) && !encoded_keys.contains(pulled.get_key())) {

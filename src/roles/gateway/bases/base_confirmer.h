@@ -15,7 +15,7 @@ class BaseConfirmer {
 
   BaseConfirmer(const NodeContext& context, MessageRouter& router, const Catalog& catalog, ObjectStore& store,
                 EncodingQueue& encoder, HistoryPredicate is_history_known,
-                std::function<void(NodeId)> handle_claim);  // The node may have a new pulled base.
+                std::function<void(NodeId)> handle_pulled_base);  // The node may have a new pulled base.
 
  private:
   void handle_offer(const MessageOrigin& origin, const BaseOffer& offer);
@@ -27,7 +27,7 @@ class BaseConfirmer {
   ObjectStore& store_;
   EncodingQueue& encoder_;
   const HistoryPredicate is_history_known_;
-  const std::function<void(NodeId)> handle_claim_;
+  const std::function<void(NodeId)> handle_pulled_base_;
   std::map<BaseKey, bool> has_encoding_ended_;  // Of the pulled bases without a reply.
   std::set<NodeId> busy_nodes_;                 // Their offers are being checked.
 };

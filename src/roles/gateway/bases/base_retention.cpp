@@ -96,16 +96,16 @@ bool is_origin_deleted(ObjectStore& store, const Catalog& catalog, const std::st
   return !has_shard_name(store, origin);
 }
 
-// Only one process uses each key, and never after it has released it. So every claim is a candidate.
+// Only one process uses each key, and never after it has released it. So every reference is a candidate.
 StreamRetention compute_pulled_retention(ObjectStore& store, const Catalog& catalog,
                                          const std::string& owner_name) {
   StreamRetention retention;
   for (const auto& [name, key] : list_pulled_bases(store)) {
     if (name != owner_name) continue;
     ObsoleteBase base{key};
-    if (const std::optional<PulledBase> claim = find_pulled_base(store, name, key)) {
-      base.push_id = claim->pull_id;
-      base.is_retired = is_origin_deleted(store, catalog, claim->base.origin);
+    if (const std::optional<PulledBase> reference = find_pulled_base(store, name, key)) {
+      base.push_id = reference->pull_id;
+      base.is_retired = is_origin_deleted(store, catalog, reference->base.origin);
     }
     retention.has_bases = true;
     retention.candidates.push_back({base});

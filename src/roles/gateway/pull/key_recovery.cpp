@@ -23,13 +23,13 @@ void replay_pull_record(const PullRecord& record, const NodeConfig& node, KeyedP
     const Manifest& request = outcome.request;
     const auto pull = pulls.find(request.id);
     if (pull == pulls.end() ||
-        (is_final(pull->second.state) && !overrides_outcome(request.state, pull->second.state)))
+        (is_final(pull->second.state) && !overrides_outcome(request.outcome.state, pull->second.state)))
       continue;
     TransferStatus status = describe_manifest(request);
     status.idempotency_key = pull->second.idempotency_key;
     status.node_name = node.name;
-    status.state = request.state;
-    status.sequence = request.sequence;
+    status.state = request.outcome.state;
+    status.sequence = request.outcome.sequence;
     status.reason = outcome.refusal_reason.value_or(explain_final_state(status));
     set_final_time(status, outcome.time);
     pull->second = std::move(status);

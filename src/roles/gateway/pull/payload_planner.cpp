@@ -41,8 +41,8 @@ void PayloadPlanner::plan_payload(IssuedTicket& ticket, const std::string& node_
   PayloadPlan plan{.is_base_assumed = is_ground_request};
   if (is_ground_request && file.can_be_base) {
     plan.base = find_probable_base(ticket, node_name);
-  } else if (request.offered_base) {
-    plan.base = {*request.offered_base, request.offered_base_origin};
+  } else if (request.pull.offered_base) {
+    plan.base = {*request.pull.offered_base, request.pull.offered_base_origin};
   }
   if (plan.base &&
       (!may_use_delta(file, plan.base->file) || (!path && plan.base->file.sha256 == file.sha256)))

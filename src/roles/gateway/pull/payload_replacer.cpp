@@ -16,7 +16,7 @@ bool PayloadReplacer::is_undecodable(const CustodyEntry& entry) const {
 }
 
 bool PayloadReplacer::may_ignore_prefetch(const CustodyEntry& entry) const {
-  return entry.manifest && entry.manifest->prefetch_bytes > 0 &&
+  return entry.manifest && entry.manifest->pull.prefetch_bytes > 0 &&
          entry.manifest->signer != entry.orbital_node && !entry.is_abandonment_requested &&
          sources_.get_summaries().get_payload_version(entry.orbital_node) == 0;
 }

@@ -107,7 +107,7 @@ void PullSource::submit_ground_request(GroundRequest request) {
                 context_.get_name(context_.self), kMaximumEntryCount);
   }
   const NodeSummary* summary = sources_.find_summary(request.manifest.orbital_node);
-  if (request.manifest.prefetch_bytes > 0 && summary != nullptr && summary->payload_version == 0) {
+  if (request.manifest.pull.prefetch_bytes > 0 && summary != nullptr && summary->payload_version == 0) {
     throw Error(ErrorCode::kInvalidArgument, "node {} runs obt {}, which ignores prefetch: upgrade it first",
                 context_.get_name(summary->node), summary->version);
   }
@@ -356,8 +356,8 @@ void PullSource::submit_request(const CustodyEntry& entry) {
     sharing_timer_.arm_after(kSharingDelay);
   if (entry.is_closed()) {
     const WallTime now = context_.get_wall_time();
-    node.issuer.add_outcome(request, request.state, request.sequence,
-                            std::min(now, request.final_time.value_or(now)));
+    node.issuer.add_outcome(request, request.outcome.state, request.outcome.sequence,
+                            std::min(now, request.outcome.final_time.value_or(now)));
   } else if (!may_order_requests(entry.orbital_node, request.stream) || book.is_blocked(entry.id) ||
              node.issuer.has_lost_ticket(entry.id)) {
     shards_.reply_without_ticket(entry);
@@ -502,7 +502,7 @@ void PullSource::handle_ticket(CustodyEntry& entry) {
 
 void PullSource::handle_outcome(const PullOutcome& outcome, const std::string& idempotency_key) {
   const Manifest& request = outcome.request;
-  if (request.state == TransferState::kVisible)
+  if (request.outcome.state == TransferState::kVisible)
     get_node(request.orbital_node)
         .loss_detector.handle_visible_outcome(shards_.get_ticket_number(request.id));
   // The gateway that has refused the pull did not know its outcome, which a restored store has lost.
@@ -513,23 +513,24 @@ void PullSource::handle_outcome(const PullOutcome& outcome, const std::string& i
   TransferStatus status = describe_manifest(request);
   status.idempotency_key = idempotency_key;
   if (const std::optional<TransferStatus> known = catalog_.find_status(request.id);
-      known && overrides_outcome(request.state, known->state) && !outcome.refusal_reason) {
+      known && overrides_outcome(request.outcome.state, known->state) && !outcome.refusal_reason) {
     status.idempotency_key = known->idempotency_key;
-    status.sequence = request.sequence;
-    status.state = request.state;
+    status.sequence = request.outcome.sequence;
+    status.state = request.outcome.state;
     set_final_time(status, outcome.time);
     amend_final_status(std::move(status));
     statuses_.send_final_notice(request.orbital_node, request.id);
   } else if (outcome.refusal_reason ||
-             (request.state == TransferState::kRefused && !request.refusal_code.empty())) {
-    status.state = request.state;
+             (request.outcome.state == TransferState::kRefused && !request.outcome.refusal_code.empty())) {
+    status.state = request.outcome.state;
     status.reason = outcome.refusal_reason.value_or(
-        Reason{parse_reason_code(request.refusal_code), request.refusal_text});
+        Reason{parse_reason_code(request.outcome.refusal_code), request.outcome.refusal_text});
     if (status.reason.code == ReasonCode::kDeadlineInfeasible)
       status.deadline_status = DeadlineStatus::kInfeasible;
     statuses_.publish_final_status(std::move(status), outcome.time);
   } else {
-    statuses_.finalize_status(std::move(status), request.state, request.sequence, outcome.time);
+    statuses_.finalize_status(std::move(status), request.outcome.state, request.outcome.sequence,
+                              outcome.time);
   }
   CustodyEntry* entry = ledger_.find_entry(request.id);
   if (entry == nullptr) return;

@@ -21,7 +21,7 @@ void PullSource::describe_pull(const CustodyEntry& entry, TransferStatus& status
     status.state = TransferState::kActive;
     status.reason = {ReasonCode::kRecordingOutcome,
                      fmt::format("{} on its node; waiting for the store to record that",
-                                 to_string(entry.manifest->state))};
+                                 to_string(entry.manifest->outcome.state))};
   } else if (entry.is_abandonment_requested) {
     status.state = TransferState::kQueued;
     status.reason = {ReasonCode::kAbandonmentRequested,

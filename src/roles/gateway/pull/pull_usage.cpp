@@ -131,9 +131,9 @@ ShardUsage read_shard_usage(ObjectStore& store, const PullUsage& reported, Usage
   if (scope == UsageScope::kCurrent) add_logged_usage(store, reported.positions, usage, data_sets);
   ShardListStore lists(store);
   add_data_set_usage(data_sets, lists, usage);
-  for (const RestoreClaim& claim : list_restore_claims(store)) {
-    usage.file_digests.insert(claim.sha256);
-    if (claim.base_sha256) usage.file_digests.insert(*claim.base_sha256);
+  for (const RestoreReference& reference : list_restore_references(store)) {
+    usage.file_digests.insert(reference.sha256);
+    if (reference.base_sha256) usage.file_digests.insert(*reference.base_sha256);
   }
   for (const auto& [owner_name, key] : list_pulled_bases(store)) usage.file_digests.insert(key.sha256);
   return usage;

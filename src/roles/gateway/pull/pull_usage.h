@@ -75,7 +75,7 @@ enum class UsageScope {
   kCurrent,  // It also covers every pull that was looked up since. Only this scope permits a deletion.
 };
 
-// Adds the data sets, the claims of restores and the bases of pulls. Blocks and throws Error.
+// Adds the data sets, the references of restores and the bases of pulls. Blocks and throws Error.
 ShardUsage read_shard_usage(ObjectStore& store, const PullUsage& reported, UsageScope scope);
 
 }  // namespace obt

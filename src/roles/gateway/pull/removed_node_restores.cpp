@@ -1,6 +1,6 @@
 #include "roles/gateway/pull/removed_node_restores.h"
 
-#include "archive/files/restore_claims.h"
+#include "archive/files/restore_references.h"
 #include "archive/status/status_text.h"
 #include "roles/gateway/pull/pull_log.h"
 
@@ -9,10 +9,10 @@ namespace obt {
 std::optional<TransferStatus> abandon_restore_of_removed_node(ObjectStore& store,
                                                               const ClusterConfig& cluster,
                                                               const Abandonment& abandonment, WallTime time) {
-  const std::vector<RestoreClaim> claims = list_restore_claims(store);
-  const auto claim = std::ranges::find(claims, abandonment.id, &RestoreClaim::pull_id);
-  if (claim == claims.end() || claim->log_key.empty()) return std::nullopt;
-  const RecordLog log(store, claim->log_key);
+  const std::vector<RestoreReference> references = list_restore_references(store);
+  const auto reference = std::ranges::find(references, abandonment.id, &RestoreReference::pull_id);
+  if (reference == references.end() || reference->log_key.empty()) return std::nullopt;
+  const RecordLog log(store, reference->log_key);
   std::optional<PullOutcome> outcome;
   bool is_logged = false;
   for (auto segment = log.read_records<PullRecord>({});;) {
@@ -34,14 +34,14 @@ std::optional<TransferStatus> abandon_restore_of_removed_node(ObjectStore& store
     }
     if (!outcome || cluster.find_node(outcome->request.orbital_node) != nullptr) return std::nullopt;
     if (is_logged) break;
-    outcome->request.state = TransferState::kAbandoned;
-    outcome->request.abandoned_by = abandonment.token_name;
+    outcome->request.outcome.state = TransferState::kAbandoned;
+    outcome->request.outcome.abandoned_by = abandonment.token_name;
     outcome->request.signature = {};
     segment = log.append_record(segment.end, PullRecord{.outcomes = {*outcome}});
   }
   TransferStatus status = describe_manifest(outcome->request);
-  status.state = outcome->request.state;
-  status.sequence = outcome->request.sequence;
+  status.state = outcome->request.outcome.state;
+  status.sequence = outcome->request.outcome.sequence;
   status.reason = explain_final_state(status);
   set_final_time(status, outcome->time);
   return status;

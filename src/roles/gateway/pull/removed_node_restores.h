@@ -1,4 +1,4 @@
-// No gateway follows the pull log of a node that has left cluster.toml, but the claims of its pending
+// No gateway follows the pull log of a node that has left cluster.toml, but the references of its pending
 // restores still prevent the deletion of their files.
 #pragma once
 

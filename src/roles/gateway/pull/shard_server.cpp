@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kRetryInterval = 1s;
 constexpr std::size_t kPullsPerRetry = 16;
 constexpr int kRetryIdleFactor = 4;  // The retry of a damaged visible file reads all of it.
-constexpr Duration kClaimCollectionDelay = 5s;
+constexpr Duration kReferenceCollectionDelay = 5s;
 constexpr Duration kTicketTimeout = 2s;
 constexpr Duration kFailureLifetime = 10s;
 // It depends on no plan or clock, so that every gateway describes a payload alike. Another size needs
@@ -26,7 +26,7 @@ constexpr Duration kDeviceErrorTime = 5s;  // By then, the outage of a whole sto
 // provisional, then missing or known.
 std::uint64_t compute_reply_revision(const Manifest& reply, bool is_provisional) {
   if (reply.content && !is_provisional) return 3 * reply.ticket->number + 3;
-  return 3 * reply.ticket->number + (reply.state == TransferState::kFailed ? 2 : 1);
+  return 3 * reply.ticket->number + (reply.outcome.state == TransferState::kFailed ? 2 : 1);
 }
 
 bool is_shard_lost(const Error& error) {
@@ -61,7 +61,7 @@ void ShardServer::remove_entry(const CustodyEntry& entry) {
   unavailable_ids_.erase(entry.id);
   record_store_result(entry, std::nullopt);
   if (entry.direction == Direction::kPull && entry.manifest && parse_restore_request(entry.manifest->name))
-    claim_collection_.schedule_attempt(kClaimCollectionDelay);
+    reference_collection_.schedule_attempt(kReferenceCollectionDelay);
 }
 
 void ShardServer::handle_manifest_change(CustodyEntry& entry) {
@@ -113,23 +113,25 @@ void ShardServer::select_smallest_payload(IssuedTicket& ticket) const {
                                                summaries_.get_payload_version(ticket.request.orbital_node));
 }
 
-void ShardServer::claim_restored_files(std::span<IssuedTicket> tickets, RestoreClaim claim) const {
-  std::vector<BlockingJob> claim_jobs;
+void ShardServer::reference_restored_files(std::span<IssuedTicket> tickets,
+                                           RestoreReference reference) const {
+  std::vector<BlockingJob> reference_jobs;
   std::vector<BlockingJob> check_jobs;
   for (IssuedTicket& ticket : tickets) {
     const std::optional<RestorePath> path =
         ticket.content ? parse_restore_path(ticket.content->get_origin()) : std::nullopt;
     if (!path) continue;
-    claim.pull_id = ticket.request.id;
-    claim.sha256 = ticket.content->sha256;
-    claim.base_sha256 = find_base_digest(ticket);
-    claim_jobs.emplace_back([this, claim] { create_restore_claim(get_object_store(), claim); });
+    reference.pull_id = ticket.request.id;
+    reference.sha256 = ticket.content->sha256;
+    reference.base_sha256 = find_base_digest(ticket);
+    reference_jobs.emplace_back(
+        [this, reference] { create_restore_reference(get_object_store(), reference); });
     check_jobs.emplace_back([this, &ticket, path] {
       if (!find_published_push(get_published_files(), *path)) ticket.content.reset();
     });
   }
-  if (claim_jobs.empty()) return;
-  get_object_store().run_jobs(claim_jobs);
+  if (reference_jobs.empty()) return;
+  get_object_store().run_jobs(reference_jobs);
   get_published_files().fence_deletions();
   get_object_store().run_jobs(check_jobs);
 }
@@ -167,7 +169,7 @@ void ShardServer::issue_reply(CustodyEntry& entry, const Ticket& ticket, const I
   const std::optional<PlannedPull> planned_pull = find_planned_pull(record);
   if (planned_pull) payloads_.set_plan(entry, *planned_pull);
   const bool needs_lookup =
-      planned_pull || entry.manifest->offered_base || parse_restore_request(entry.manifest->name);
+      planned_pull || entry.manifest->pull.offered_base || parse_restore_request(entry.manifest->name);
   sign_reply(entry, ticket, planned_pull ? std::nullopt : record.content,
              needs_lookup ? LookupState::kPending : LookupState::kComplete);
   if (entry.find_content() == nullptr) {
@@ -206,9 +208,9 @@ void ShardServer::sign_reply(CustodyEntry& entry, const Ticket& ticket, const st
     // prefetched. No report decides it, because a report can predate the node's upgrade.
     reply.encryption = wrap_pull_secret(reply, *reply.content, {}, context_.self, context_.keys);
   }
-  reply.state = reply.content || lookup_state == LookupState::kPending ? TransferState::kActive
-                                                                       : TransferState::kFailed;
-  reply.is_unknown_push = !reply.content && lookup_state == LookupState::kUnknownPush;
+  reply.outcome.state = reply.content || lookup_state == LookupState::kPending ? TransferState::kActive
+                                                                               : TransferState::kFailed;
+  reply.outcome.is_unknown_push = !reply.content && lookup_state == LookupState::kUnknownPush;
   reply.revision = compute_reply_revision(reply, lookup_state == LookupState::kProvisional);
   sign_manifest(reply, context_.self, context_.keys);
   replies_.merge_reply(entry, reply);

@@ -1,7 +1,7 @@
 // Signs the replies to pulls, reads their shards from the object store, and notices which cannot be served.
 #pragma once
 
-#include "archive/files/restore_claims.h"
+#include "archive/files/restore_references.h"
 #include "archive/publication/archive.h"
 #include "archive/shards/object_fragment_reader.h"
 #include "archive/status/summary_table.h"
@@ -37,9 +37,9 @@ class ShardServer {
   void mark_provisional_tickets(std::span<IssuedTicket* const> tickets) const;
   // Gives the ticket its shard's smallest payload that its node decodes. Blocks, and is thread-safe.
   void select_smallest_payload(IssuedTicket& ticket) const;
-  // Claims the visible pushes that the tickets restore, and resets the content of those that were deleted
-  // first. `claim` says where the tickets are logged. Blocks, and is thread-safe.
-  void claim_restored_files(std::span<IssuedTicket> tickets, RestoreClaim claim) const;
+  // References the visible pushes that the tickets restore, and resets the content of those that were deleted
+  // first. `reference` says where the tickets are logged. Blocks, and is thread-safe.
+  void reference_restored_files(std::span<IssuedTicket> tickets, RestoreReference reference) const;
   void issue_reply(CustodyEntry& entry, const Ticket& ticket, const IssuedTicket& record);
   // For a provisional ticket, or for any later ticket of a provisional pull.
   void issue_provisional_reply(CustodyEntry& entry, const Ticket& ticket, const IssuedTicket& issued);
@@ -124,11 +124,11 @@ class ShardServer {
   EntryTable<ReadFailure> read_failures_{ledger_};
   RoundRobinSet<TransferId> unavailable_ids_;  // Their objects are missing or unreadable.
   std::set<TransferId> busy_ids_;              // A lookup or a retry is under way.
-  RetriedJob claim_collection_{
+  RetriedJob reference_collection_{
       context_.loop,
       context_.problems,
       {.subject = "restores", .action = "remove the claims of finished restores"},
-      [this] { return JobAttempt{[this] { collect_restore_claims(get_object_store(), catalog_); }}; }};
+      [this] { return JobAttempt{[this] { collect_restore_references(get_object_store(), catalog_); }}; }};
   std::map<TransferId, MonotonicTime> failure_times_;  // Of pulls whose last store request has failed.
   Timer failure_timer_{context_.loop, [this] { expire_failures(); }};
   std::set<TransferId> delayed_ids_;  // reply_without_ticket() has yet to start their lookups.

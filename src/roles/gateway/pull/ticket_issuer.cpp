@@ -27,8 +27,8 @@ struct StoredPosition {
 };
 
 PullOutcome create_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time) {
-  request.state = state;
-  request.sequence = sequence;
+  request.outcome.state = state;
+  request.outcome.sequence = sequence;
   request.signature = {};
   return {std::move(request), time};
 }
@@ -90,7 +90,7 @@ void TicketIssuer::restore_ticket(const CustodyEntry& entry, std::uint64_t numbe
     return follower_.schedule_proposal();
   }
   book_.set_ticket(entry.id, entry.manifest->stream, number);
-  if (number <= get_epoch_base()) mark_passed_tickets(entry.manifest->stream, get_epoch_base());
+  if (number <= get_epoch_offset()) mark_passed_tickets(entry.manifest->stream, get_epoch_offset());
 }
 
 void TicketIssuer::erase_state() {
@@ -221,7 +221,7 @@ void TicketIssuer::mark_passed_tickets(const std::string& stream, std::uint64_t 
   passed_numbers_[stream] = std::max(passed_numbers_[stream], last_number);
 }
 
-std::uint64_t TicketIssuer::get_epoch_base() const {
+std::uint64_t TicketIssuer::get_epoch_offset() const {
   return follower_.get_position().epoch << kTicketEpochShift;
 }
 
@@ -259,7 +259,7 @@ std::optional<PullRecord> TicketIssuer::propose_record() {
                         std::back_inserter(record.tickets));
     }
   }
-  std::uint64_t number = std::max(last_number_, get_epoch_base());
+  std::uint64_t number = std::max(last_number_, get_epoch_offset());
   for (IssuedTicket& ticket : record.tickets) {
     if (ticket.number == 0) ticket.number = ++number;
     // If an earlier record is lost, this one still shows that the ticket follows that request.
@@ -339,7 +339,7 @@ void TicketIssuer::propose_contents(PullRecord& record) {
         record.tickets, [&](const IssuedTicket& ticket) { return ticket.request.id == id; });
     if (!gets_ticket) record.final_tickets.emplace_back(describe_ticket(id)).is_provisional = false;
   }
-  // The record renews the claim of a restore, which the store may have lost with the ticket.
+  // The record renews the reference of a restore, which the store may have lost with the ticket.
   for (const auto& [id, is_content_logged] : lost_tickets_) {
     if (record.final_tickets.size() >= kBatchSize) break;
     if (!is_content_logged && !finalized_ids_.contains(id))
@@ -466,8 +466,8 @@ void TicketIssuer::complete_record(PullRecord& record) const {
   shards_.get_object_store().run_jobs(jobs);
   shards_.look_up_contents(record.final_tickets, node_config_.name);
   for (std::vector<IssuedTicket>* tickets : {&record.tickets, &record.final_tickets}) {
-    shards_.claim_restored_files(*tickets, {.ticket_index = follower_.get_position().next_index,
-                                            .log_key = follower_.get_log().get_key()});
+    shards_.reference_restored_files(*tickets, {.ticket_index = follower_.get_position().next_index,
+                                                .log_key = follower_.get_log().get_key()});
   }
   ground_requests_.begin_append();
 }
@@ -566,7 +566,7 @@ void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
   if (segment.is_restarted) {
     for (const CustodyEntry* entry : ledger_.list_entries(orbital_node_)) {
       if (!book_.find_ticket(entry->id)) continue;
-      mark_passed_tickets(entry->manifest->stream, get_epoch_base());
+      mark_passed_tickets(entry->manifest->stream, get_epoch_offset());
       unlogged_ticket_ids_.insert(entry->id);
     }
     is_reading_again_ = !unlogged_ticket_ids_.empty();
@@ -649,13 +649,13 @@ void TicketIssuer::apply_ticket(const IssuedTicket& ticket) {
   if (catalog_.has_final_status(request.id)) {
     // The store may have lost the outcome. If a later record has it, that cancels this proposal.
     const TransferStatus status = *catalog_.find_status(request.id);
-    if (get_epoch_base() > 0) add_outcome(request, status.state, status.sequence, *status.final_time);
+    if (get_epoch_offset() > 0) add_outcome(request, status.state, status.sequence, *status.final_time);
     return;
   }
   if (is_for_former_node(request)) return refuse_former_pull(request);
   CustodyEntry* entry = ensure_entry(ticket);
   if (entry == nullptr) return;
-  if (const auto original = book_.find_ticket(request.id); original && original->number <= get_epoch_base())
+  if (const auto original = book_.find_ticket(request.id); original && original->number <= get_epoch_offset())
     original_numbers_.try_emplace(request.id, original->number);
   // A later restore can bring back the records that an earlier one had lost.
   if (const auto original = original_numbers_.find(request.id); original != original_numbers_.end())
@@ -677,10 +677,10 @@ void TicketIssuer::refuse_former_pull(Manifest request) {
 // A gateway that has issued `ticket` had renumbered every earlier ticket of the stream that it knew. The
 // store has lost the others, and logging them again would put them behind a pull that may already be visible.
 void TicketIssuer::drop_overtaken_tickets(const IssuedTicket& ticket) {
-  const std::uint64_t epoch_base = ticket.number >> kTicketEpochShift << kTicketEpochShift;
+  const std::uint64_t epoch_offset = ticket.number >> kTicketEpochShift << kTicketEpochShift;
   for (std::uint64_t number = 0; const auto id = book_.find_next_pull(ticket.request.stream, number);) {
     number = book_.find_ticket(*id)->number;
-    if (number >= epoch_base || get_original_number(*id) >= get_original_number(ticket.request.id)) return;
+    if (number >= epoch_offset || get_original_number(*id) >= get_original_number(ticket.request.id)) return;
     drop_ticket(*id);
   }
 }

@@ -96,7 +96,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
 
   IssuedTicket describe_ticket(const TransferId& id, std::uint64_t number = 0) const;
   void mark_passed_tickets(const std::string& stream, std::uint64_t last_number);
-  std::uint64_t get_epoch_base() const;  // Every ticket of this epoch has a higher number.
+  std::uint64_t get_epoch_offset() const;  // Every ticket of this epoch has a higher number.
   // The pull's ticket number before any renumbering that this process has seen, or UINT64_MAX.
   std::uint64_t get_original_number(const TransferId& id) const;
   void propose_renumbering(PullRecord& record);

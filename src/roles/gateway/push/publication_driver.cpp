@@ -182,7 +182,7 @@ void PublicationDriver::submit_to_publisher(CustodyEntry& entry) {
   publisher_->add_manifest(*entry.manifest);
   publisher_->notify_progress(entry.id);
   if (entry.is_abandonment_requested || entry.is_closed()) publisher_->request_abandonment(entry.id);
-  if (entry.manifest->abandons_predecessors || predecessor_abandonments_.contains(entry.id))
+  if (entry.manifest->order.abandons_predecessors || predecessor_abandonments_.contains(entry.id))
     publisher_->abandon_predecessors(entry.id);
   supply_failed_pushes(entry);
 }
@@ -235,10 +235,10 @@ void PublicationDriver::abandon_missing_push(const TransferId& id) {
                                                      .direction = Direction::kPush,
                                                      .stream = push->stream,
                                                      .sequence = push->sequence - 1});
-    const ChainPosition& position = missing->manifest.position;
+    const ChainPosition& position = missing->manifest.order.position;
     for (const TransferStatus& earlier : page.statuses) {
       if (earlier.position.chain == position.chain && earlier.position.index + 1 == position.index)
-        missing->manifest.predecessor = earlier.id;
+        missing->manifest.order.predecessor = earlier.id;
     }
   }
   publisher_->add_manifest(missing->manifest);
@@ -357,8 +357,8 @@ void PublicationDriver::load_outcomes(const std::vector<TransferId>& ids,
   std::vector<TransferId> loaded_ids = ids;
   for (const TransferId& id : ids) {
     const CustodyEntry* entry = ledger_.find_entry(id);
-    if (entry && entry->manifest && entry->manifest->predecessor)
-      loaded_ids.push_back(*entry->manifest->predecessor);
+    if (entry && entry->manifest && entry->manifest->order.predecessor)
+      loaded_ids.push_back(*entry->manifest->order.predecessor);
   }
   indexer_.index_logs([=, this] { catalog_.load_statuses(loaded_ids, release_decided_transfers); });
 }

@@ -76,7 +76,7 @@ class PublicationDriver final : private PublisherClient {
     return catalog_.find_status(id).value_or(TransferStatus()).sequence;
   }
   std::uint64_t get_predecessor_sequence(const Manifest& manifest) const override {
-    return catalog_.find_status(manifest.predecessor.value()).value_or(TransferStatus()).sequence;
+    return catalog_.find_status(manifest.order.predecessor.value()).value_or(TransferStatus()).sequence;
   }
   bool is_sequence_used(const std::string& node_name, const std::string& stream,
                         std::uint64_t sequence) const override;

@@ -45,11 +45,11 @@ SpaceReserver::SpaceReserver(const NodeContext& context, FileSystem& file_system
       callbacks_(std::move(callbacks)) {}
 
 SpaceReserver::QueueKey SpaceReserver::get_queue_key(const Manifest& manifest) {
-  return {manifest.orbital_node, manifest.stream, manifest.position.chain};
+  return {manifest.orbital_node, manifest.stream, manifest.order.position.chain};
 }
 
 SpaceReserver::PushKey SpaceReserver::get_push_key(const Manifest& manifest) {
-  return {manifest.position.index, manifest.id};
+  return {manifest.order.position.index, manifest.id};
 }
 
 bool SpaceReserver::admit_fragment(const PayloadDescriptor& descriptor) {

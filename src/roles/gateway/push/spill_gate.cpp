@@ -42,8 +42,8 @@ void SpillGate::update_pauses() {
     if ((may_spill(id) || !would_spill(context_.store, manifest.get_descriptor())) &&
         !std::exchange(has_resumed_push, true))
       return true;
-    if (manifest.position && paused_pushes.size() < kMaximumSpillPauseCount)
-      paused_pushes.push_back({manifest.orbital_node, manifest.stream, manifest.position});
+    if (manifest.order.position && paused_pushes.size() < kMaximumSpillPauseCount)
+      paused_pushes.push_back({manifest.orbital_node, manifest.stream, manifest.order.position});
     return false;
   });
   if (!rejected_ids_.empty()) timer_.arm_after(kSpillGateInterval);

@@ -42,7 +42,7 @@ void copy_inbox_file(FileSystem& file_system, const Path& path, const BaseFile& 
 void BaseCache::track_pull(const CustodyEntry& entry) {
   const Manifest& request = *entry.manifest;
   if (!request.content || !request.content->can_be_base || is_supply_stream(request.stream)) return;
-  const bool has_failed = entry.is_closed() && request.state != TransferState::kVisible;
+  const bool has_failed = entry.is_closed() && request.outcome.state != TransferState::kVisible;
   if (!has_failed && tracked_pull_ids_.insert(entry.id).second && !copies_.contains(entry.id))
     add_pulled_copy(request);
   if (!entry.is_closed() || !copies_.contains(entry.id) || copies_.at(entry.id).commit_number != 0) return;
@@ -98,7 +98,7 @@ void BaseCache::fill_pulled_copy(Copy& copy, const Path& visible_path) {
       });
 }
 
-// No other process has these numbers, so no gateway confirms a number whose claim another is removing.
+// No other process has these numbers, so no gateway confirms a number whose reference another is removing.
 std::uint64_t BaseCache::allocate_pulled_number() {
   const auto boot_words = std::bit_cast<std::array<std::uint64_t, 2>>(context_.boot_id);
   return kFirstPulledBaseNumber +
@@ -145,7 +145,7 @@ void BaseCache::retire_replaced_base(const TransferId& push_id) {
     retire_copy(base);
 }
 
-// The claim of an earlier process keeps the checkpoint until this process has its own.
+// The reference of an earlier process keeps the checkpoint until this process has its own.
 bool BaseCache::may_use_pulled_base(const BaseKey& key) const {
   return std::ranges::any_of(copies_, [&](const auto& item) {
     const Copy& copy = item.second;

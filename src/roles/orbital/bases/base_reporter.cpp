@@ -18,7 +18,7 @@ BaseReporter::BaseReporter(const NodeContext& context, PeerTable& peers, Message
       references_(context, router, ledger, std::bind_front(&BaseReporter::release_base, this)) {
   router_.add_handler<BaseConfirmation>(std::bind_front(&BaseReporter::handle_confirmation, this));
   registry.registration_observers.add_observer([this](const CustodyEntry& entry) {
-    if (entry.manifest->position) own_chains_.insert(entry.manifest->position.chain);
+    if (entry.manifest->order.position) own_chains_.insert(entry.manifest->order.position.chain);
   });
 }
 

@@ -8,7 +8,7 @@ namespace obt {
 
 struct FetchCandidate {
   NodeId node = kNoNode;
-  PassClaim claim;
+  PassBid bid;
   bool is_stalled = false;  // Its uplink has delivered nothing for kUplinkStallTimeout.
   PayloadTag payload_tag = 0;
   std::uint64_t payload_bytes = 0;

@@ -21,7 +21,7 @@ constexpr std::uint64_t kToleratedMissCount = 4;
 constexpr Duration kFetcherIdleTimeout = 30s;                        // On the contact clock.
 constexpr BitRate kSlowestPublicationRate = BitRate::from_mbps(32);  // Of a text shard on one core.
 
-PassClaim describe_claim(const CustodyEntry& entry) {
+PassBid describe_bid(const CustodyEntry& entry) {
   const Manifest& request = *entry.manifest;
   return {request.priority, request.deadline, get_creation_time(entry.id),
           entry.is_admitted && request.deadline.has_value()};
@@ -90,7 +90,7 @@ void NeighborCache::set_next_pulls(const std::vector<CustodyEntry*>& pulls) {
 
 IntervalSet NeighborCache::get_deferred_ranges(const CustodyEntry& entry) const {
   if (const auto pull = pulls_.find(entry.id); pull != pulls_.end()) return pull->second.deferred_ranges;
-  return deferred_streams_.contains(entry.manifest->stream) && !describe_claim(entry).is_admitted
+  return deferred_streams_.contains(entry.manifest->stream) && !describe_bid(entry).is_admitted
              ? Range{0, kMaximumPayloadBytes}
              : Range();
 }
@@ -158,7 +158,7 @@ void NeighborCache::update_state() {
   if (std::exchange(uplink_bytes_, context_.counters.stored_bytes) != uplink_bytes_) {
     uplink_idle_time_ = 0s;
   } else if (std::ranges::any_of(pulls_ | std::views::values,
-                                 [](const Pull& pull) { return pull.is_claimed && pull.is_shared; })) {
+                                 [](const Pull& pull) { return pull.has_bid && pull.is_shared; })) {
     uplink_idle_time_ += directory_.get_contact_time() - previous_contact_time;
   }
   fetcher_.expire_reads();
@@ -211,7 +211,7 @@ void NeighborCache::update_pull(CustodyEntry& entry, Pull& pull, StreamFetchers&
 
   // A station that reaches no gateway may have the data and no ticket. A deadline counts only on the uplink.
   const bool may_wait =
-      is_due && !missing_ranges.empty() && !describe_claim(entry).is_admitted &&
+      is_due && !missing_ranges.empty() && !describe_bid(entry).is_admitted &&
       !(pull.needs_ticket && directory_.get_contact_time() - *pull.ticket_wait_start > kUplinkStallTimeout);
   const auto stream_fetcher = stream_fetchers.find(request.stream);
   const bool has_waiting_predecessor = stream_fetcher != stream_fetchers.end();
@@ -220,9 +220,9 @@ void NeighborCache::update_pull(CustodyEntry& entry, Pull& pull, StreamFetchers&
                      : kNoNode;
   if (pull.fetcher != kNoNode) stream_fetchers[request.stream] = pull.fetcher;
   record_fetcher_progress(*request.content, pull);
-  // A whole payload is claimed until its file is visible, unless that depends on another node.
-  pull.is_claimed = is_due && pull.fetcher == kNoNode && !is_supplied &&
-                    !(missing_ranges.empty() && has_waiting_predecessor);
+  // A whole payload has a bid until its file is visible, unless that depends on another node.
+  pull.has_bid = is_due && pull.fetcher == kNoNode && !is_supplied &&
+                 !(missing_ranges.empty() && has_waiting_predecessor);
   const bool is_discovering =
       expects_shared_content() && !request.deadline &&
       context_.get_time() - pull.announcement_time.value_or(context_.get_time()) < compute_discovery_delay();
@@ -232,11 +232,12 @@ void NeighborCache::update_pull(CustodyEntry& entry, Pull& pull, StreamFetchers&
                                           : IntervalSet();
 }
 
-// A stream that waits for a neighbor also leaves the following files to it, which that one has yet to claim.
+// A stream that waits for a neighbor also leaves the following files to it, which that one has yet to bid
+// for.
 NodeId NeighborCache::select_fetcher(const CustodyEntry& entry, NodeId stream_fetcher) {
   const Content& content = *entry.manifest->content;
   const FetchCandidate own{context_.self,
-                           describe_claim(entry),
+                           describe_bid(entry),
                            uplink_idle_time_ > kUplinkStallTimeout,
                            entry.payload_tag,
                            content.payload_bytes,
@@ -245,9 +246,9 @@ NodeId NeighborCache::select_fetcher(const CustodyEntry& entry, NodeId stream_fe
     const NodeId node = listing.member->node;
     const ContentState& state = *listing.state;
     if (node == stream_fetcher && state.is_pulled && !state.is_due) return node;
-    if (!state.claim || excluded_fetchers_.contains(node)) continue;
+    if (!state.bid || excluded_fetchers_.contains(node)) continue;
     const FetchCandidate other{node,
-                               *state.claim,
+                               *state.bid,
                                is_stalled(listing, content),
                                state.payload_tag,
                                state.payload_bytes,
@@ -321,8 +322,8 @@ Announcement NeighborCache::compose_announcement(const std::vector<CustodyEntry*
     const Content& content = *entry->manifest->content;
     if (digests.size() == 2 * kAnnouncedPullCount || !digests.insert(content.sha256).second) continue;
     ContentState state{content.sha256, /*is_pulled=*/true, space_.is_reserved(entry->id)};
-    if (pulls_.at(entry->id).is_claimed) {
-      state.claim = describe_claim(*entry);
+    if (pulls_.at(entry->id).has_bid) {
+      state.bid = describe_bid(*entry);
       state.payload_tag = entry->payload_tag;
       state.payload_bytes = content.payload_bytes;
     }

@@ -33,7 +33,7 @@ class NeighborCache final : private NeighborClient {
     std::optional<Duration> ticket_wait_start;  // On the contact clock.
     bool is_shared = false;                     // A neighbor has announced its file at some time.
     bool needs_ticket = false;
-    bool is_claimed = false;
+    bool has_bid = false;
     bool is_deferred = false;  // All of it.
     NodeId fetcher = kNoNode;  // The neighbor that it waits for.
     IntervalSet deferred_ranges;
@@ -71,7 +71,7 @@ class NeighborCache final : private NeighborClient {
   std::uint64_t lookahead_bytes_ = 0;
   std::uint64_t miss_count_ = 0;  // The latest pulls in succession that no neighbor shared.
   std::uint64_t uplink_bytes_ = 0;
-  Duration uplink_idle_time_{};  // With claims, on the contact clock.
+  Duration uplink_idle_time_{};  // With bids, on the contact clock.
   std::uint64_t neighbor_bytes_ = 0;
   Duration fetcher_idle_time_{};  // While pulls wait for fetchers, on the contact clock.
   Duration tolerated_publication_time_{};

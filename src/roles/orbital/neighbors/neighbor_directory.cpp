@@ -20,9 +20,9 @@ void NeighborDirectory::apply_change(const Neighbor& neighbor) {
     ++context_.counters.invalid_messages;
   }
   Member& member = members_[neighbor.node];
-  const auto has_claim = [](const ContentState& state) { return state.claim.has_value(); };
+  const auto has_bid = [](const ContentState& state) { return state.bid.has_value(); };
   if (announcement.uplink_bytes != member.announcement.uplink_bytes ||
-      std::ranges::none_of(member.announcement.contents, has_claim))
+      std::ranges::none_of(member.announcement.contents, has_bid))
     member.progress_time = contact_time_;
   member = {neighbor.node, neighbor.hops, std::move(announcement), member.progress_time};
 }

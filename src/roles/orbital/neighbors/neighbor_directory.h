@@ -15,7 +15,7 @@ class NeighborDirectory {
     NodeId node = kNoNode;
     std::vector<NodeId> hops;
     Announcement announcement;
-    Duration progress_time{};  // On the contact clock: when it last had no claim, or its uplink delivered.
+    Duration progress_time{};  // On the contact clock: when it last had no bid, or its uplink delivered.
   };
   struct Listing {
     const Member* member = nullptr;

@@ -17,8 +17,8 @@ inline constexpr std::uint64_t kMaximumReadWindowBytes = 96 * kMebibyte;  // Bet
 struct ContentState {
   Sha256Digest sha256{};
   bool is_pulled = false;
-  bool is_due = false;             // The pull has its storage, so it takes what neighbors have.
-  std::optional<PassClaim> claim;  // The node fetches from the ground what no neighbor has.
+  bool is_due = false;         // The pull has its storage, so it takes what neighbors have.
+  std::optional<PassBid> bid;  // The node fetches from the ground what no neighbor has.
   PayloadTag payload_tag = 0;
   std::uint64_t payload_bytes = 0;
   IntervalSet payload_ranges;
@@ -28,13 +28,13 @@ struct ContentState {
     return encoding == Encoding::kFile ? file_ranges : payload_ranges;
   }
   bool operator==(const ContentState&) const = default;
-  OBT_FIELDS(sha256, is_pulled, is_due, claim, payload_tag, payload_bytes, payload_ranges, file_ranges)
+  OBT_FIELDS(sha256, is_pulled, is_due, bid, payload_tag, payload_bytes, payload_ranges, file_ranges)
 };
 
 struct Announcement {
   std::vector<ContentState> contents;
   // These two are set only while a neighbor pulls one of the contents.
-  std::uint64_t uplink_bytes = 0;  // A total, which shows that the node's claims make progress.
+  std::uint64_t uplink_bytes = 0;  // A total, which shows that the node's bids make progress.
   bool is_stalled = false;         // They make none.
 
   bool operator==(const Announcement&) const = default;
@@ -65,9 +65,9 @@ enum class ReadOutcome { kData, kRefused, kFileChanged, kMaximum = kFileChanged 
 struct ReadReply {
   std::uint64_t number = 0;
   ReadOutcome outcome = ReadOutcome::kData;
-  ChainState begin_state{};
-  ChainState end_state{};
-  std::vector<ChainState> inner_states;
+  HashState begin_state{};
+  HashState end_state{};
+  std::vector<HashState> inner_states;
   std::vector<std::uint32_t> checksums;  // Of an encrypted payload.
 
   OBT_FIELDS(number, outcome, begin_state, end_state, inner_states, checksums)

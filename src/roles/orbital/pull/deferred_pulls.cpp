@@ -152,8 +152,8 @@ std::optional<Reason> DeferredPulls::adopt_listing(Request& request) {
   }
   std::uint64_t size_bytes = 0;
   for (const ShardSummary& shard : shards) {
-    if (auto refusal =
-            find_prefetch_refusal(prefix + shard.name, shard.size_bytes, request.manifest.prefetch_bytes))
+    if (auto refusal = find_prefetch_refusal(prefix + shard.name, shard.size_bytes,
+                                             request.manifest.pull.prefetch_bytes))
       return refusal;
     size_bytes += shard.size_bytes;
   }
@@ -236,7 +236,7 @@ void DeferredPulls::set_priority(const TransferId& id, std::int32_t priority) {
 }
 
 void DeferredPulls::close_request(Request& request, const std::string& token_name) {
-  request.manifest.abandoned_by = token_name;
+  request.manifest.outcome.abandoned_by = token_name;
   statuses_.finalize_status(describe_manifest(request.manifest), TransferState::kAbandoned, /*sequence=*/0,
                             context_.get_wall_time());
   remove_request(request);

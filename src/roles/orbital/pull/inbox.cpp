@@ -267,7 +267,7 @@ void Inbox::accept_reply(CustodyEntry& entry, const Manifest& reply) {
     advance_stream(stream);
   }
   if (entry.is_closed()) return;
-  if (reply.is_unknown_push && entry.find_content() == nullptr) {
+  if (reply.outcome.is_unknown_push && entry.find_content() == nullptr) {
     refuse_pull(entry, {ReasonCode::kObjectMissing, explain_unknown_push(reply.name)});
     return advance_stream(stream);
   }
@@ -319,7 +319,7 @@ void Inbox::revise_request(CustodyEntry& entry, const std::optional<Ticket>& tic
     reason = find_size_refusal(*new_content, storage_bytes_);
     if (!reason)
       reason = find_prefetch_refusal(entry.manifest->name, new_content->size_bytes,
-                                     entry.manifest->prefetch_bytes);
+                                     entry.manifest->pull.prefetch_bytes);
     Manifest sized_request = *entry.manifest;
     sized_request.content = new_content;
     if (!reason) reason = find_deadline_refusal(sized_request, new_content->payload_bytes);
@@ -366,14 +366,14 @@ void Inbox::close_pull(CustodyEntry& entry, TransferState state, std::uint64_t s
   ledger_.release_payload(entry);
   const std::optional<TransferStatus> status = catalog_.find_status(entry.id);
   registry_.revise_manifest(entry, [&](Manifest& request) {
-    request.state = state;
-    request.sequence = sequence;
+    request.outcome.state = state;
+    request.outcome.sequence = sequence;
     if (!status) return;
-    request.neighbor_bytes = status->neighbor_bytes;
-    if (request.deadline) request.final_time = status->final_time;
+    request.outcome.neighbor_bytes = status->neighbor_bytes;
+    if (request.deadline) request.outcome.final_time = status->final_time;
     if (state != TransferState::kRefused) return;
-    request.refusal_code = to_string(status->reason.code);
-    request.refusal_text = status->reason.text;
+    request.outcome.refusal_code = to_string(status->reason.code);
+    request.outcome.refusal_text = status->reason.text;
   });
   bases_.close_pull(*entry.manifest);
 }
@@ -424,7 +424,8 @@ bool Inbox::publish_copy(const CustodyEntry& entry, const TransferId& copy_id, c
 std::optional<Reason> Inbox::find_failure(const CustodyEntry& entry) const {
   if (const auto failure = failures_.find(entry.id); failure != failures_.end()) return failure->second;
   // accept_reply() refuses such a pull, but a status update can run before it.
-  if (const Manifest* reply = replies_.find_reply(entry.id); reply != nullptr && reply->is_unknown_push)
+  if (const Manifest* reply = replies_.find_reply(entry.id);
+      reply != nullptr && reply->outcome.is_unknown_push)
     return std::nullopt;
   return replies_.find_missing_object_reason(entry);
 }

@@ -114,8 +114,8 @@ void InboxBases::offer_base(Manifest& request) const {
   const auto base =
       std::ranges::find_if(bases, [&](const HeldBase& held) { return can_use_base(request, held.file); });
   if (base == bases.end()) return;
-  request.offered_base = base->file;
-  request.offered_base_origin = base->origin;
+  request.pull.offered_base = base->file;
+  request.pull.offered_base_origin = base->origin;
 }
 
 Content InboxBases::select_payload(const Manifest& request, const Content& content) const {
@@ -173,10 +173,11 @@ void InboxBases::update_pull(const Manifest& request) {
 void InboxBases::close_pull(const Manifest& request) {
   const std::string name = Path(request.get_resolved_name()).filename();
   const bool is_supply = is_supply_stream(request.stream);
-  if (request.state == TransferState::kVisible && request.content && request.content->can_be_base &&
+  if (request.outcome.state == TransferState::kVisible && request.content && request.content->can_be_base &&
       !is_supply) {
     const Content& content = *request.content;
-    const BaseFile base{request.sequence, name, content.size_bytes, content.sha256, content.is_directory};
+    const BaseFile base{request.outcome.sequence, name, content.size_bytes, content.sha256,
+                        content.is_directory};
     newest_checkpoints_[request.stream] = base;
     environment_.store.put_record(RecordTable::kPullBase, encode_value(request.stream),
                                   encode_stored_value(base));
@@ -185,13 +186,13 @@ void InboxBases::close_pull(const Manifest& request) {
   if (supply_streams_.erase(request.stream) == 0) return;
   // The fetched base counts from the moment at which its reservation ends.
   const auto key = parse_base_label(name, request.stream.substr(kSupplyStreamPrefix.size()));
-  if (key && request.state == TransferState::kVisible && required_bases_.contains(*key))
+  if (key && request.outcome.state == TransferState::kVisible && required_bases_.contains(*key))
     space_.set_base(*key, KeptBase{.size_bytes = request.content->size_bytes, .has_copy = true});
   schedule_update();
 }
 
 void InboxBases::set_reference(const Manifest& request, bool is_required) {
-  std::vector bases{request.offered_base};
+  std::vector bases{request.pull.offered_base};
   if (request.content) bases.push_back(request.content->base);
   if (request.content && !is_required) {
     for (const PayloadVariant& variant : request.content->alternatives) bases.push_back(variant.base);

@@ -56,7 +56,7 @@ void OfferReceiver::handle_offers(const MessageOrigin& origin, const PullOfferLi
 void OfferReceiver::handle_offer(NodeId gateway, const PullOffer& offer) {
   const Manifest& request = offer.request;
   if (request.orbital_node != context_.self || request.direction != Direction::kPull ||
-      is_final(request.state))
+      is_final(request.outcome.state))
     return;
   if (catalog_.has_final_status(request.id)) {
     ledger_.commit_changes([this, gateway, id = request.id] { statuses_.send_final_notice(gateway, id); });

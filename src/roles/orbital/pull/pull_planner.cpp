@@ -212,7 +212,7 @@ Demand PullPlanner::compute_demand(NodeId station, const std::vector<CustodyEntr
     const bool may_grant = has_size ? space_.is_reserved(entry->id)
                                     : entry == pulls.front() && !queue_.get_needs(entry->id).has_reply &&
                                           held_digests && !reserver_.is_short_of_storage() &&
-                                          entry->manifest->prefetch_bytes == 0 &&
+                                          entry->manifest->pull.prefetch_bytes == 0 &&
                                           (entry->manifest->deadline || !neighbors_.expects_shared_content());
     if (may_grant && (window_bytes > 0 || previous_grants.contains(entry->id))) {
       const IntervalSet grantable = get_grantable_ranges(*entry, station);

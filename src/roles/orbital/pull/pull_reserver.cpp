@@ -104,8 +104,8 @@ std::vector<CustodyEntry*> PullReserver::list_pulls_within_prefetch() {
   const auto visit_pull = [&](const CustodyEntry& entry) {
     const Manifest& request = *entry.manifest;
     const std::uint64_t size_bytes = open_bytes[request.stream] += request.content->size_bytes;
-    if (request.prefetch_bytes > 0 &&
-        space_.get_stream_bytes(request.stream) + size_bytes > request.prefetch_bytes)
+    if (request.pull.prefetch_bytes > 0 &&
+        space_.get_stream_bytes(request.stream) + size_bytes > request.pull.prefetch_bytes)
       full_streams[request.stream] = entry.id;
     return !ledger_.has_whole_payload(entry) && !space_.find_file(request.content->sha256);
   };
@@ -128,7 +128,7 @@ void PullReserver::set_full_streams(std::map<std::string, TransferId> streams) {
          entry = inbox_.get_queue().find_successor(*entry)) {
       if (space_.is_reserved(entry->id)) cancel_reservation(*entry);
       schedule_.set_within_prefetch(*entry, false);
-      if (entry->manifest->prefetch_bytes == 0) break;
+      if (entry->manifest->pull.prefetch_bytes == 0) break;
     }
   }
   for (const auto& [stream, id] : full_streams_) schedule_stream_update(stream);
@@ -150,7 +150,7 @@ std::vector<CustodyEntry*> PullReserver::list_pulls_of_full_streams(std::size_t 
 
 // Fragments can overtake the reply that tells the file's size.
 bool PullReserver::admit_fragment(const CustodyEntry& entry, const PayloadDescriptor& descriptor) {
-  if (entry.manifest->prefetch_bytes > 0 && !space_.is_reserved(entry.id)) return false;
+  if (entry.manifest->pull.prefetch_bytes > 0 && !space_.is_reserved(entry.id)) return false;
   return !is_unreserved(entry) && space_.reserve_file(entry, descriptor.size_bytes);
 }
 
@@ -172,7 +172,7 @@ std::optional<Reason> PullReserver::explain_storage_wait(const CustodyEntry& ent
                               space_.count_missing_disk_bytes(entry))};
   }
   if (full_streams_.contains(entry.manifest->stream) && !space_.is_reserved(entry.id) &&
-      (schedule_.exceeds_prefetch(entry) || entry.manifest->prefetch_bytes == 0)) {
+      (schedule_.exceeds_prefetch(entry) || entry.manifest->pull.prefetch_bytes == 0)) {
     return Reason{
         ReasonCode::kWaitingForNodeStorage,
         "waiting until files of its stream are deleted from the inbox: the stream is at its prefetch limit"};

@@ -37,13 +37,14 @@ StandbyPruner::StandbyPruner(NodeContext& context, FileSystem& file_system, Cata
            [this] { return prepare_deletion(); }) {}
 
 void StandbyPruner::handle_visible_pull(const Manifest& request) {
-  if (request.kept_file_count == 0) return;
+  if (request.pull.kept_file_count == 0) return;
   unreserved_ids_.erase(request.stream);
   schedule_deletion(request);
 }
 
 void StandbyPruner::handle_unreserved_pull(const Manifest& request) {
-  if (request.kept_file_count > 1 && std::exchange(unreserved_ids_[request.stream], request.id) != request.id)
+  if (request.pull.kept_file_count > 1 &&
+      std::exchange(unreserved_ids_[request.stream], request.id) != request.id)
     schedule_deletion(request);
 }
 

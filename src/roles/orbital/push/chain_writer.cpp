@@ -75,20 +75,20 @@ void ChainWriter::assign_position(Manifest& manifest) {
   const ChainId& chain = lineage_.back().chain;
   const auto [entry, is_new_stream] = tails_.try_emplace(manifest.stream, StreamTail{.position = {}});
   StreamTail& tail = entry->second;
-  if (!is_new_stream) manifest.predecessor = tail.id;
-  if (tail.position.chain != chain) tail.base = std::exchange(tail.position, {chain, 0});
+  if (!is_new_stream) manifest.order.predecessor = tail.id;
+  if (tail.position.chain != chain) tail.start_position = std::exchange(tail.position, {chain, 0});
   tail.id = manifest.id;
   ++tail.position.index;
-  manifest.position = tail.position;
-  manifest.base = tail.base;
-  if (lineage_ != Lineage{{chain}}) manifest.lineage = lineage_;
+  manifest.order.position = tail.position;
+  manifest.order.start_position = tail.start_position;
+  if (lineage_ != Lineage{{chain}}) manifest.order.lineage = lineage_;
   store_tail(manifest.stream);
   if (erase_repaired_blockages(manifest)) wait_observers.notify_observers();
 }
 
 void ChainWriter::record_publication(const Manifest& manifest) {
   const auto tail = tails_.find(manifest.stream);
-  const ChainId& chain = manifest.position.chain;
+  const ChainId& chain = manifest.order.position.chain;
   if (tail != tails_.end() && std::exchange(tail->second.visible_chain, chain) != chain)
     store_tail(manifest.stream);
 }
@@ -199,7 +199,8 @@ void ChainWriter::send_report() {
 std::set<ChainId> ChainWriter::list_pending_chains() const {
   std::set<ChainId> chains;
   for (const auto& [id, entry] : ledger_.get_entries()) {
-    if (entry.direction == Direction::kPush && entry.manifest) chains.insert(entry.manifest->position.chain);
+    if (entry.direction == Direction::kPush && entry.manifest)
+      chains.insert(entry.manifest->order.position.chain);
   }
   return chains;
 }
@@ -208,7 +209,7 @@ std::set<ChainId> ChainWriter::list_visible_chains() const {
   std::set<ChainId> chains;
   for (const auto& [stream, tail] : tails_) {
     chains.insert(tail.visible_chain);
-    if (tail.visible_chain == kInitialChain) chains.insert({tail.position.chain, tail.base.chain});
+    if (tail.visible_chain == kInitialChain) chains.insert({tail.position.chain, tail.start_position.chain});
   }
   return chains;
 }

@@ -37,11 +37,11 @@ class ChainWriter {
   };
   struct StreamTail {
     TransferId id;
-    ChainPosition position = kVersion1Base;
-    ChainPosition base;
+    ChainPosition position = kVersion1StartPosition;
+    ChainPosition start_position;
     ChainId visible_chain{};  // Of the last visible push. Release 0.3.0 does not record it.
 
-    OBT_FIELDS(id, position, base, visible_chain)
+    OBT_FIELDS(id, position, start_position, visible_chain)
     OBT_VERSION_1_FIELDS(id)
   };
   // No other node may hear of a chain before the disk has it, or a restart would look like a disk loss.

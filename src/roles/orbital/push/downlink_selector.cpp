@@ -16,8 +16,8 @@ constexpr std::size_t kExaminedPushCount = 64;
 // A station may have another payload of such a pull, from a reply or a prefetch, until it has the request.
 bool has_payload_choice(const Manifest& request) {
   const std::optional<Content>& content = request.content;
-  return content && !is_final(request.state) &&
-         (request.offered_base || !content->alternatives.empty() || !content->get_origin().empty());
+  return content && !is_final(request.outcome.state) &&
+         (request.pull.offered_base || !content->alternatives.empty() || !content->get_origin().empty());
 }
 
 }  // namespace
@@ -80,7 +80,7 @@ std::vector<const CustodyEntry*> DownlinkSelector::list_equal_pushes(const Custo
 // A visible push follows the outcomes of those that it has completed. An abandoned one need not.
 void DownlinkSelector::handle_release(const CustodyEntry& entry) {
   if (entry.direction != Direction::kPush || !entry.manifest) return;
-  if (entry.manifest->state == TransferState::kAbandoned && !has_unsent_ranges(entry.id)) {
+  if (entry.manifest->outcome.state == TransferState::kAbandoned && !has_unsent_ranges(entry.id)) {
     for (const CustodyEntry* other : list_equal_pushes(entry)) {
       if (!other->peers.empty()) unsent_ranges_.erase(other->id);
     }

@@ -192,7 +192,7 @@ void PushIntake::serve_storage_requests() {
 
 // Stale pushes stay until the commit, so that a failed upload costs none of them. The upload may therefore
 // exceed storage_bytes by their size. It is refused if the disk lacks that space.
-bool PushIntake::claim_stale_storage(const StorageRequest& request, std::uint64_t additional_bytes) {
+bool PushIntake::reserve_stale_storage(const StorageRequest& request, std::uint64_t additional_bytes) {
   const std::uint64_t stale_bytes = stale_pushes_.count_stale_bytes(request.submission);
   const std::uint64_t total_bytes =
       storage_.get_used_bytes() - storage_.get_evictable_bytes() + additional_bytes;
@@ -254,7 +254,7 @@ bool PushIntake::serve_storage_request(const StorageRequest& request) {
   const std::uint64_t additional_bytes = subtract_saturating(size_bytes, reserved_bytes);
   const bool has_storage =
       size_bytes <= kMaximumPayloadBytes &&
-      (storage_.evict_until_free(additional_bytes) || claim_stale_storage(request, additional_bytes));
+      (storage_.evict_until_free(additional_bytes) || reserve_stale_storage(request, additional_bytes));
   if (has_storage && storage_.reclaim_disk_space(request.disk_bytes)) {
     storage_.set_upload_bytes(manifest.id, size_bytes);
     request.grant_callback();

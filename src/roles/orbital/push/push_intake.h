@@ -57,7 +57,7 @@ class PushIntake {
   bool is_likely_refused(const Upload& upload);
   void preempt_uploads(const StorageRequest& request, std::uint64_t additional_bytes);
   bool is_preemption_running() const;
-  bool claim_stale_storage(const StorageRequest& request, std::uint64_t additional_bytes);
+  bool reserve_stale_storage(const StorageRequest& request, std::uint64_t additional_bytes);
 
   NodeContext& context_;
   const PeerTable& peers_;

@@ -21,13 +21,13 @@ SurveyReply compose_reply(Ledger& ledger, const MessageOrigin& gateway, const Su
     const Manifest& manifest = *entry->manifest;
     const Claim& claim = entry->get_progress(gateway.node).claim;
     if (claim.boot_id == gateway.boot_id && claim.manifest_revision != 0) continue;
-    if (!manifest.position) {
+    if (!manifest.order.position) {
       size_bytes += encode_tagged(reply.manifests.emplace_back(manifest)).size();
       continue;
     }
-    const Manifest*& end = chain_ends[{manifest.stream, manifest.position.chain}];
+    const Manifest*& end = chain_ends[{manifest.stream, manifest.order.position.chain}];
     if (end == nullptr) size_bytes += encode_tagged(manifest).size();
-    if (end == nullptr || end->position < manifest.position) end = &manifest;
+    if (end == nullptr || end->order.position < manifest.order.position) end = &manifest;
   }
   for (const auto& [key, manifest] : chain_ends) reply.manifests.push_back(*manifest);
   return reply;

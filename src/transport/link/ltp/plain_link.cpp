@@ -26,7 +26,7 @@ std::uint64_t find_peer_engine_id(const ClusterConfig& cluster, NodeId self, Nod
 }  // namespace
 
 // A random first session number keeps a restarted node's sessions apart from those that its peer remembers.
-PlainLink::PlainLink(const ShardEnvironment& environment, NodeId peer, ShardClient& client)
+PlainLink::PlainLink(const LinkSetEnvironment& environment, NodeId peer, LinkSetClient& client)
     : environment_(environment),
       peer_(peer),
       peer_engine_id_(find_peer_engine_id(environment.cluster, environment.self, peer)),

@@ -1,7 +1,7 @@
 // One peer's side of a plain-ltp link: unencrypted LTP segments, one in each datagram, at the planned rate.
 #pragma once
 
-#include "transport/link/link_shard.h"
+#include "transport/link/link_set.h"
 #include "transport/link/ltp/ltp_layer.h"
 #include "transport/link/rate/pacer.h"
 #include "transport/link/session/datagram_batch.h"
@@ -11,7 +11,7 @@ namespace obt {
 // It outlasts contacts, because a relay's LTP engine knows nothing of them.
 class PlainLink final : ConvergenceHost {
  public:
-  PlainLink(const ShardEnvironment& environment, NodeId peer, ShardClient& client);
+  PlainLink(const LinkSetEnvironment& environment, NodeId peer, LinkSetClient& client);
 
   std::uint64_t get_peer_engine_id() const { return peer_engine_id_; }  // The peer's, or its relay's.
   bool accepts_segment(const ltp::Segment& segment);
@@ -36,11 +36,11 @@ class PlainLink final : ConvergenceHost {
   MutableByteView get_segment_buffer() const;
   bool commit_segment(std::size_t size);  // Returns false for size 0.
 
-  ShardEnvironment environment_;
+  LinkSetEnvironment environment_;
   NodeId peer_;
   std::uint64_t peer_engine_id_;
   PathEstimate path_;
-  ShardClient& client_;
+  LinkSetClient& client_;
   LtpLayer layer_;
   Pacer pacer_;
   DatagramBatch batch_;

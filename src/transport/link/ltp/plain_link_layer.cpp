@@ -7,12 +7,12 @@ namespace obt {
 namespace {
 
 // It is the encrypted layer's client and socket, and passes on all that concerns other peers.
-class PlainLinkLayer final : public LinkShard, ShardClient, DatagramSocket {
+class PlainLinkLayer final : public LinkSet, LinkSetClient, DatagramSocket {
  public:
-  PlainLinkLayer(const ShardEnvironment& environment, ShardClient& client,
-                 const std::set<NodeId>& plain_peers, const LinkShardFactory& create_encrypted_layer)
+  PlainLinkLayer(const LinkSetEnvironment& environment, LinkSetClient& client,
+                 const std::set<NodeId>& plain_peers, const LinkSetFactory& create_encrypted_layer)
       : self_(environment.self), keys_(environment.keys), client_(client), socket_(environment.socket) {
-    ShardClient& interceptor = *this;
+    LinkSetClient& interceptor = *this;
     for (const NodeId peer : plain_peers) links_.try_emplace(peer, environment, peer, client);
     encrypted_ = create_encrypted_layer({{environment.cluster, environment.loop, *this},
                                          environment.self,
@@ -165,11 +165,11 @@ class PlainLinkLayer final : public LinkShard, ShardClient, DatagramSocket {
 
   NodeId self_;
   const KeyRing& keys_;
-  ShardClient& client_;
+  LinkSetClient& client_;
   DatagramSocket& socket_;
   std::map<NodeId, PlainLink> links_;
   std::map<NodeId, SourceAddress> source_addresses_;  // Of each link's latest datagram.
-  std::unique_ptr<LinkShard> encrypted_;
+  std::unique_ptr<LinkSet> encrypted_;
   RejectedPacketCounts rejected_packets_;
 };
 
@@ -185,8 +185,8 @@ std::set<NodeId> list_plain_peers(const ClusterConfig& cluster, NodeId self) {
   return peers;
 }
 
-std::unique_ptr<LinkShard> add_plain_links(const ShardEnvironment& environment, ShardClient& client,
-                                           const LinkShardFactory& create_encrypted_layer) {
+std::unique_ptr<LinkSet> add_plain_links(const LinkSetEnvironment& environment, LinkSetClient& client,
+                                         const LinkSetFactory& create_encrypted_layer) {
   const std::set<NodeId> plain_peers = list_plain_peers(environment.cluster, environment.self);
   if (plain_peers.empty()) return create_encrypted_layer(environment, client);
   return std::make_unique<PlainLinkLayer>(environment, client, plain_peers, create_encrypted_layer);

@@ -7,17 +7,17 @@
 
 #include <set>
 
-#include "transport/link/link_shard.h"
+#include "transport/link/link_set.h"
 
 namespace obt {
 
-using LinkShardFactory = std::function<std::unique_ptr<LinkShard>(const ShardEnvironment&, ShardClient&)>;
+using LinkSetFactory = std::function<std::unique_ptr<LinkSet>(const LinkSetEnvironment&, LinkSetClient&)>;
 
 // LTP's version nibble is 0, which no encrypted packet starts with.
 inline bool is_ltp_datagram(ByteView datagram) { return datagram[0] >> 4 == 0; }
 std::set<NodeId> list_plain_peers(const ClusterConfig& cluster, NodeId self);
 // Returns the encrypted layer itself if this node has no plain-ltp link.
-std::unique_ptr<LinkShard> add_plain_links(const ShardEnvironment& environment, ShardClient& client,
-                                           const LinkShardFactory& create_encrypted_layer);
+std::unique_ptr<LinkSet> add_plain_links(const LinkSetEnvironment& environment, LinkSetClient& client,
+                                         const LinkSetFactory& create_encrypted_layer);
 
 }  // namespace obt

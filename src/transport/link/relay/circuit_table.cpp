@@ -3,21 +3,21 @@
 namespace obt {
 namespace {
 
-constexpr Duration kClaimClockTolerance = 2s;  // It exceeds the delay of a request.
+constexpr Duration kBidClockTolerance = 2s;  // It exceeds the delay of a request.
 constexpr Duration kUsagePeriod = 200ms;
 constexpr Duration kMaximumRequestDuration = 10s;  // Of each duration in a request.
 constexpr double kAnnouncedRateChange = 0.015;
 constexpr CircuitRates kUnlimitedShares{kUnlimitedShare, kUnlimitedShare};
 
 // Converts the times of a sender whose clock is wrong, so that it gains and loses no precedence by that.
-void convert_claim(std::optional<PassClaim>& claim, WallTime send_time, WallTime wall_time) {
+void convert_bid(std::optional<PassBid>& bid, WallTime send_time, WallTime wall_time) {
   const auto clamp_time = [](WallTime time) {
     return std::clamp(time, WallTime(), WallTime(std::chrono::years(130)));
   };
   const Duration offset = clamp_time(wall_time) - clamp_time(send_time);
-  if (!claim || std::chrono::abs(offset) < kClaimClockTolerance) return;
-  claim->submission_time = clamp_time(claim->submission_time) + offset;
-  if (claim->deadline) claim->deadline = clamp_time(*claim->deadline) + offset;
+  if (!bid || std::chrono::abs(offset) < kBidClockTolerance) return;
+  bid->submission_time = clamp_time(bid->submission_time) + offset;
+  if (bid->deadline) bid->deadline = clamp_time(*bid->deadline) + offset;
 }
 
 BitRate convert_to_rate(double mbps) { return BitRate::from_mbps(std::min(mbps, kUnlimitedShare.to_mbps())); }
@@ -55,8 +55,8 @@ void CircuitTable::handle_request(NodeId sender, CircuitRequest request) {
     return;
   }
   if (!is_holder) request.remaining_hops.erase(request.remaining_hops.begin());
-  convert_claim(request.downlink, request.send_time, loop_.get_wall_time());
-  convert_claim(request.uplink, request.send_time, loop_.get_wall_time());
+  convert_bid(request.downlink, request.send_time, loop_.get_wall_time());
+  convert_bid(request.uplink, request.send_time, loop_.get_wall_time());
   request.round_trip_time = std::clamp<Duration>(request.round_trip_time, 0s, kMaximumRequestDuration);
 
   Circuit& circuit = circuits_[id];
@@ -199,7 +199,7 @@ void CircuitTable::share_links(const PassDemand& own_demand) {
   for (auto& [station, pass] : passes_) {
     pass.downlink.clear_bookings();
     pass.uplink.clear_bookings();
-    pass.has_other_claims = pass.is_downlink_shared = pass.is_uplink_shared = false;
+    pass.has_other_bids = pass.is_downlink_shared = pass.is_uplink_shared = false;
     pass.own_circuit.request.downlink = own_demand.downlink;
     pass.own_circuit.request.uplink = own_demand.uplink;
     pass.own_circuit.downlink_end_time = own_demand.downlink_end_time;
@@ -208,41 +208,38 @@ void CircuitTable::share_links(const PassDemand& own_demand) {
   // All nodes agree on this order, so a share depends only on earlier ones, and the shares converge. The
   // holder's admitted deadlines count on its pass, so no other source can take it from them. Among a source's
   // circuits the shortest go first, which leaves the most to other sources.
-  using Rank = std::tuple<bool, bool, decltype(get_claim_rank({})), NodeId, std::uint8_t, std::uint64_t>;
+  using Rank = std::tuple<bool, bool, decltype(get_bid_rank({})), NodeId, std::uint8_t, std::uint64_t>;
   std::vector<std::tuple<Rank, Direction, Circuit*>> flows;
-  has_claims_ = has_ending_claims_ = false;
-  // A source's claim changes with each file, and arrives later over a longer route. So all its circuits rank
-  // by the claim of the shortest, or the outdated ones would take the link from it.
-  std::map<std::pair<NodeId, Direction>, PassClaim> source_claims;
+  has_bids_ = has_ending_bids_ = false;
+  // A source's bid changes with each file, and arrives later over a longer route. So all its circuits rank
+  // by the bid of the shortest, or the outdated ones would take the link from it.
+  std::map<std::pair<NodeId, Direction>, PassBid> source_bids;
   std::vector<Circuit*> circuits = list_circuits();
   std::ranges::stable_sort(circuits, {}, [](const Circuit* circuit) { return circuit->request.hop_count; });
   for (Circuit* circuit : circuits) {
     const CircuitRequest& request = circuit->request;
     const bool is_own_pass = circuit->upstream == self_ && circuit->ends_here();
     for (const Direction direction : {Direction::kPush, Direction::kPull}) {
-      const std::optional<PassClaim>& claim =
-          direction == Direction::kPush ? request.downlink : request.uplink;
-      has_claims_ |= claim.has_value();
-      if (!claim && !is_own_pass) {
+      const std::optional<PassBid>& bid = direction == Direction::kPush ? request.downlink : request.uplink;
+      has_bids_ |= bid.has_value();
+      if (!bid && !is_own_pass) {
         (direction == Direction::kPush ? circuit->downlink : circuit->uplink) = {};
         continue;
       }
-      const PassClaim source_claim =
-          claim ? source_claims.try_emplace({request.circuit.source, direction}, *claim).first->second
-                : PassClaim();
-      flows.emplace_back(
-          Rank{!claim, !(is_own_pass && claim && claim->is_admitted), get_claim_rank(source_claim),
-               request.circuit.source, request.hop_count, request.number},
-          direction, circuit);
+      const PassBid source_bid =
+          bid ? source_bids.try_emplace({request.circuit.source, direction}, *bid).first->second : PassBid();
+      flows.emplace_back(Rank{!bid, !(is_own_pass && bid && bid->is_admitted), get_bid_rank(source_bid),
+                              request.circuit.source, request.hop_count, request.number},
+                         direction, circuit);
     }
-    has_ending_claims_ |= circuit->downlink_end_time > loop_.get_time();
+    has_ending_bids_ |= circuit->downlink_end_time > loop_.get_time();
   }
   std::ranges::stable_sort(flows, {}, [](const auto& flow) -> const Rank& { return std::get<Rank>(flow); });
   for (const auto& [rank, direction, circuit] : flows) book_flow(*circuit, direction);
   for (auto& [id, circuit] : circuits_) send_changes(circuit);
 }
 
-// A circuit without a claim gets an offer, so that the holder can start at once on a pass that is free.
+// A circuit without a bid gets an offer, so that the holder can start at once on a pass that is free.
 void CircuitTable::book_flow(Circuit& circuit, Direction direction) {
   const bool is_push = direction == Direction::kPush;
   Flow& flow = is_push ? circuit.downlink : circuit.uplink;
@@ -260,20 +257,20 @@ void CircuitTable::book_flow(Circuit& circuit, Direction direction) {
   const auto rate = is_push ? &CircuitRates::downlink : &CircuitRates::uplink;
   // The later hops get only what this one delivers.
   const double delivered_fraction = is_push && links[0] != nullptr ? links[0]->get_delivered_fraction() : 1;
-  const bool has_claim = (is_push ? circuit.request.downlink : circuit.request.uplink).has_value();
+  const bool has_bid = (is_push ? circuit.request.downlink : circuit.request.uplink).has_value();
   const double other_hops_mbps =
       std::min((circuit.request.limits.*rate).to_mbps(),
                (circuit.downstream_limits.value_or(CircuitRates()).*rate).to_mbps() / delivered_fraction);
-  const double route_mbps = has_claim ? std::min(flow.offer, other_hops_mbps) : 0;
+  const double route_mbps = has_bid ? std::min(flow.offer, other_hops_mbps) : 0;
   flow.booking = flow.usage.book_rate(route_mbps);
   for (SharedLink* link : links) {
     if (link == nullptr) continue;
     link->add_booking(flow.booking, is_push ? circuit.downlink_end_time : std::nullopt);
-    if (has_claim && flow.offer == 0 && other_hops_mbps > 0) link->add_waiting_circuit(arrival_time);
+    if (has_bid && flow.offer == 0 && other_hops_mbps > 0) link->add_waiting_circuit(arrival_time);
   }
   if (circuit.ends_here() && circuit.upstream != self_) {
     SharedPass& pass = passes_.at(circuit.downstream);
-    pass.has_other_claims = true;
+    pass.has_other_bids = true;
     (is_push ? pass.is_downlink_shared : pass.is_uplink_shared) |= route_mbps > 0;
   }
 }

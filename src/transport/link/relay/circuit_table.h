@@ -1,7 +1,7 @@
 // The circuits that start at this node, cross it or end at its passes, and their shares of its links.
 //
 // Each node shares the links on which it sends, and the uplinks of its passes. It serves the circuits in the
-// order of their claims: each is offered what the earlier ones leave, and books the lowest offer of its
+// order of their bids: each is offered what the earlier ones leave, and books the lowest offer of its
 // route. Requests carry the lowest offer so far toward the station, and grants toward the source.
 #pragma once
 
@@ -72,9 +72,9 @@ class CircuitTable {
     return crosslinks_.at(neighbor).outbound.compute_unbooked_share();
   }
   bool has_pass(NodeId station) const { return passes_.contains(station); }
-  bool has_claims() const { return has_claims_; }
-  bool has_ending_claims() const { return has_ending_claims_; }
-  bool carries_other_sources(NodeId station) const { return passes_.at(station).has_other_claims; }
+  bool has_bids() const { return has_bids_; }
+  bool has_ending_bids() const { return has_ending_bids_; }
+  bool carries_other_sources(NodeId station) const { return passes_.at(station).has_other_bids; }
   RelayedTraffic take_relayed_traffic() { return std::exchange(relayed_traffic_, {}); }
 
  private:
@@ -111,7 +111,7 @@ class CircuitTable {
     SharedLink uplink;
     Circuit own_circuit;
     std::optional<RelayedBytes> own_bytes;
-    bool has_other_claims = false;
+    bool has_other_bids = false;
     bool is_downlink_shared = false;
     bool is_uplink_shared = false;
   };
@@ -133,8 +133,8 @@ class CircuitTable {
   std::map<NodeId, Crosslink> crosslinks_;  // By neighbor.
   std::map<NodeId, SharedPass> passes_;     // By station.
   MonotonicTime period_start_ = loop_.get_time();
-  bool has_claims_ = false;
-  bool has_ending_claims_ = false;
+  bool has_bids_ = false;
+  bool has_ending_bids_ = false;
   RelayedTraffic relayed_traffic_;
 };
 

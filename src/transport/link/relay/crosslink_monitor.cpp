@@ -9,7 +9,7 @@ constexpr Duration kReportedOutageDuration = 10s;
 
 void CrosslinkMonitor::update_problems() {
   const LinkContext& context = neighbors_.get_context();
-  const ShardEnvironment& environment = context.environment;
+  const LinkSetEnvironment& environment = context.environment;
   const MonotonicTime now = environment.loop.get_time();
   const WallTime wall_time = environment.loop.get_wall_time();
   std::map<NodeId, Outage> previous_outages = std::exchange(outages_, {});

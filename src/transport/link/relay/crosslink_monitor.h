@@ -1,7 +1,7 @@
 // Lists a problem for each planned crosslink that does not work.
 #pragma once
 
-#include "transport/link/session/encrypted_shard.h"
+#include "transport/link/session/encrypted_link_set.h"
 
 namespace obt {
 
@@ -9,7 +9,7 @@ inline constexpr ProblemKind kCrosslinkDownProblem{"crosslink_down", Severity::k
 
 class CrosslinkMonitor {
  public:
-  explicit CrosslinkMonitor(EncryptedShard& neighbors) : neighbors_(neighbors) {}
+  explicit CrosslinkMonitor(EncryptedLinkSet& neighbors) : neighbors_(neighbors) {}
 
   void update_problems();  // Call it several times a second.
 
@@ -19,7 +19,7 @@ class CrosslinkMonitor {
     bool is_reported = false;
   };
 
-  EncryptedShard& neighbors_;
+  EncryptedLinkSet& neighbors_;
   std::map<NodeId, Outage> outages_;  // By neighbor.
 };
 

@@ -35,7 +35,7 @@ std::pair<std::vector<NodeId>, Buffer> decode_routed_bundle(const Buffer& bytes)
 }  // namespace
 
 void MessageForwarder::send_message(const std::vector<NodeId>& hops, const Buffer& message) {
-  const ShardEnvironment& environment = crosslinks_.get_context().environment;
+  const LinkSetEnvironment& environment = crosslinks_.get_context().environment;
   std::vector<NodeId> route = hops;
   route.insert(route.begin(), environment.self);
   const Bytes route_block = encode_value(route);

@@ -4,13 +4,13 @@
 
 #include <deque>
 
-#include "transport/link/session/encrypted_shard.h"
+#include "transport/link/session/encrypted_link_set.h"
 
 namespace obt {
 
 class MessageForwarder {
  public:
-  MessageForwarder(EncryptedShard& crosslinks, LinkClient& client)
+  MessageForwarder(EncryptedLinkSet& crosslinks, LinkClient& client)
       : crosslinks_(crosslinks), client_(client) {}
 
   void send_message(const std::vector<NodeId>& hops, const Buffer& message);
@@ -26,7 +26,7 @@ class MessageForwarder {
 
   void queue_bundle(NodeId peer, EncodedBundle bundle);
 
-  EncryptedShard& crosslinks_;
+  EncryptedLinkSet& crosslinks_;
   LinkClient& client_;
   std::map<NodeId, Queue> queues_;  // By peer.
   std::uint64_t bundle_count_ = 0;

@@ -5,13 +5,13 @@
 #pragma once
 
 #include "transport/link/relay/circuit_table.h"
-#include "transport/link/session/encrypted_shard.h"
+#include "transport/link/session/encrypted_link_set.h"
 
 namespace obt {
 
 class PassMonitor {
  public:
-  explicit PassMonitor(EncryptedShard& stations) : stations_(stations) {}
+  explicit PassMonitor(EncryptedLinkSet& stations) : stations_(stations) {}
 
   // The passes that can carry relayed contacts, by station.
   std::vector<ObservedPass> observe_passes(const CircuitTable& circuits);
@@ -27,7 +27,7 @@ class PassMonitor {
   bool has_ended_as_planned(const LinkStatus& link, WallTime planned_end) const;
   Liveness measure_liveness(PeerLink& link, WallTime planned_end, Measurement& measurement) const;
 
-  EncryptedShard& stations_;
+  EncryptedLinkSet& stations_;
   const LinkContext& context_ = stations_.get_context();
   std::map<NodeId, Measurement> measurements_;  // By the station of each pass that is shared.
 };

@@ -44,12 +44,12 @@ struct CircuitRequest {
   std::uint64_t number = 0;            // The source changes it with the route.
   std::vector<NodeId> remaining_hops;  // After the receiver.
   std::uint8_t hop_count = 0;          // Of the whole route.
-  std::optional<PassClaim> downlink;
-  std::optional<PassClaim> uplink;
+  std::optional<PassBid> downlink;
+  std::optional<PassBid> uplink;
   CircuitRates limits;                        // What the hops before the receiver offer.
   std::optional<Duration> downlink_duration;  // Until the source has sent its last data, if that is soon.
   Duration round_trip_time{};                 // Of the hops before the receiver.
-  WallTime send_time;                         // On the clock of the claims.
+  WallTime send_time;                         // On the clock of the bids.
 
   OBT_FIELDS(circuit, number, remaining_hops, hop_count, downlink, uplink, limits, downlink_duration,
              round_trip_time, send_time)

@@ -1,4 +1,4 @@
-// One direction of a pass or of a crosslink, which circuits book in the order of their claims.
+// One direction of a pass or of a crosslink, which circuits book in the order of their bids.
 #pragma once
 
 #include "transport/link/link_layer.h"

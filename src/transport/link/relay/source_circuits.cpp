@@ -139,10 +139,10 @@ void SourceCircuits::update_circuits(std::span<const PassRoute> all_routes, cons
   probe_own_passes();
   remove_failed_circuits();
   needs_control_contact_ = needs_control_contact(demand);
-  const bool has_claim = demand.downlink || demand.uplink;
-  if (!has_claim && !needs_control_contact_ && circuits_.empty()) return;
+  const bool has_bid = demand.downlink || demand.uplink;
+  if (!has_bid && !needs_control_contact_ && circuits_.empty()) return;
   std::vector<PassRoute> routes = select_routes(all_routes);
-  std::size_t idle_count = has_claim ? SIZE_MAX : needs_control_contact_ && !has_contacts() ? 1 : 0;
+  std::size_t idle_count = has_bid ? SIZE_MAX : needs_control_contact_ && !has_contacts() ? 1 : 0;
 
   for (auto circuit = circuits_.begin(); circuit != circuits_.end();) {
     const auto route = std::ranges::find_if(routes, [&](const PassRoute& other) {
@@ -180,7 +180,7 @@ Duration SourceCircuits::estimate_startup_time(const Circuit& circuit) const {
   return circuit.has_opened ? round_trip_time : 2 * round_trip_time + kAssumedPassRoundTrip;
 }
 
-// A route gets no downlink claim if the shorter ones will have sent everything before it could start. It
+// A route gets no downlink bid if the shorter ones will have sent everything before it could start. It
 // would only keep other sources off its links.
 void SourceCircuits::send_requests(const PassDemand& demand) {
   const MonotonicTime now = environment_.loop.get_time();

@@ -4,13 +4,13 @@
 #include <list>
 
 #include "transport/link/relay/circuit_table.h"
-#include "transport/link/relay/multipath_shard.h"
+#include "transport/link/relay/multipath_link_set.h"
 
 namespace obt {
 
 class SourceCircuits {
  public:
-  SourceCircuits(CircuitTable& table, MultipathShard& stations) : table_(table), stations_(stations) {}
+  SourceCircuits(CircuitTable& table, MultipathLinkSet& stations) : table_(table), stations_(stations) {}
 
   // Requests and ends circuits. `routes` has the shortest first.
   void update_circuits(std::span<const PassRoute> routes, const PassDemand& demand);
@@ -60,9 +60,9 @@ class SourceCircuits {
   PeerLink* find_link(const Circuit& circuit) const;  // Null without a subflow.
 
   CircuitTable& table_;
-  MultipathShard& stations_;
-  EncryptedShard& primary_links_ = stations_.get_subflow(kPrimarySubflow);
-  const ShardEnvironment& environment_ = primary_links_.get_context().environment;
+  MultipathLinkSet& stations_;
+  EncryptedLinkSet& primary_links_ = stations_.get_subflow(kPrimarySubflow);
+  const LinkSetEnvironment& environment_ = primary_links_.get_context().environment;
   std::list<Circuit> circuits_;  // The shortest first.
   std::vector<Backoff> backoffs_;
   std::map<NodeId, MonotonicTime> own_pass_times_;  // By station: when it last answered a probe.

@@ -2,7 +2,7 @@
 
 namespace obt {
 
-RelaySender create_uplink_tunnel(const ShardEnvironment& environment) {
+RelaySender create_uplink_tunnel(const LinkSetEnvironment& environment) {
   return [&keys = environment.keys, output = std::make_shared<DatagramBatch>(environment.socket)](
              const RelayHop& hop, ByteView batch, std::size_t datagram_size) {
     Bytes header = encode_value(hop.circuit);

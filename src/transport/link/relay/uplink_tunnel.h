@@ -4,11 +4,11 @@
 // authenticates this hop instead of their session. The source rejects replays.
 #pragma once
 
-#include "transport/link/relay/multipath_shard.h"
+#include "transport/link/relay/multipath_link_set.h"
 
 namespace obt {
 
-RelaySender create_uplink_tunnel(const ShardEnvironment& environment);
+RelaySender create_uplink_tunnel(const LinkSetEnvironment& environment);
 
 struct RelayedDatagram {
   CircuitId circuit;

@@ -26,7 +26,7 @@ constexpr Duration kFeedbackDebtDuration = 200ms;
 
 }  // namespace
 
-Connection::Connection(const ShardEnvironment& environment, LinkClient& client,
+Connection::Connection(const LinkSetEnvironment& environment, LinkClient& client,
                        const ConnectionOptions& options, const PathExpectation& expectation,
                        OutboundSession& session, LinkStatus& status)
     : loop_(environment.loop),

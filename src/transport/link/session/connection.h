@@ -1,7 +1,7 @@
 // The traffic of one contact: what to send next, and what to do with each authenticated packet.
 #pragma once
 
-#include "transport/link/link_shard.h"
+#include "transport/link/link_set.h"
 #include "transport/link/rate/pacer.h"
 #include "transport/link/rate/packet_size_selector.h"
 #include "transport/link/rate/path_expectation.h"
@@ -32,7 +32,7 @@ struct ConnectionOptions {
 class Connection {
  public:
   // Keeps the measurements and totals in `status` up to date. Sends only blind until open_contact().
-  Connection(const ShardEnvironment& environment, LinkClient& client, const ConnectionOptions& options,
+  Connection(const LinkSetEnvironment& environment, LinkClient& client, const ConnectionOptions& options,
              const PathExpectation& expectation, OutboundSession& session, LinkStatus& status);
 
   // Both return false for a replay. The first is for a beacon, whose content is not for this class.

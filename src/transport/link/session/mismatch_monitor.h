@@ -1,14 +1,14 @@
 // Reports a problem while a peer's beacons show that it is incompatible with this node.
 #pragma once
 
-#include "transport/link/link_shard.h"
+#include "transport/link/link_set.h"
 
 namespace obt {
 
 // Most of the evidence is unauthenticated, so it changes only what the operator is told.
 class MismatchMonitor {
  public:
-  MismatchMonitor(const ShardEnvironment& environment, LinkStatus& status)
+  MismatchMonitor(const LinkSetEnvironment& environment, LinkStatus& status)
       : environment_(environment), status_(status) {}
 
   // Returns whether to answer with a beacon, from which the peer learns of the mismatch too.
@@ -16,7 +16,7 @@ class MismatchMonitor {
   void clear_mismatch();
 
  private:
-  const ShardEnvironment& environment_;
+  const LinkSetEnvironment& environment_;
   LinkStatus& status_;
   int beacon_count_ = 0;  // Since the last compatible one.
   MonotonicTime next_answer_time_ = MonotonicTime::min();

@@ -27,7 +27,7 @@ inline constexpr std::size_t kStandardMtu = 1500;
 inline constexpr std::size_t kJumboMtu = 9000;
 inline constexpr std::size_t kMaximumDatagramBytes = kJumboMtu - kIpv4UdpHeaderBytes;
 
-// The bits of a session's number from here on are the index of its subflow (relay/multipath_shard.h).
+// The bits of a session's number from here on are the index of its subflow (relay/multipath_link_set.h).
 inline constexpr int kSubflowIndexShift = 40;
 
 // One direction of one contact. Each session has its own key and its own packet numbers.

@@ -181,7 +181,7 @@ std::size_t PeerLink::get_header_bytes() const {
 
 bool PeerLink::create_outbound_session() {
   if (outbound_) return true;
-  const ShardEnvironment& environment = context_.environment;
+  const LinkSetEnvironment& environment = context_.environment;
   const std::vector<PairKey> keys = environment.keys.get_pair_keys(status_.peer);
   if (keys.empty()) return false;
   outbound_.emplace(keys.front(), SessionId{environment.self, environment.boot_id, ++session_count_},
@@ -391,7 +391,7 @@ PathExpectation PeerLink::build_expectation() const {
 }
 
 void PeerLink::create_connection() {
-  const ShardEnvironment& environment = context_.environment;
+  const LinkSetEnvironment& environment = context_.environment;
   ConnectionOptions options{kind_, get_protocol(), get_header_bytes()};
   if (kind_ == LinkKind::kSpace) {
     const std::optional<std::size_t> configured_mtu = environment.cluster.space_mtu;

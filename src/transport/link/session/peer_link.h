@@ -30,8 +30,8 @@ struct RelayHop {
 
 // What the peer links of one link thread share.
 struct LinkContext {
-  ShardEnvironment environment;
-  ShardClient& client;
+  LinkSetEnvironment environment;
+  LinkSetClient& client;
   WallTime boot_time;
   DatagramBatch batch;
   Bytes plaintext_buffer = Bytes(kMaximumDatagramBytes);

@@ -21,7 +21,7 @@ Bytes build_associated_data(ByteView record, ByteView receiver_nonce) {
 
 }  // namespace
 
-RecordStream::RecordStream(const ShardEnvironment& environment, LinkStatus& status, const PairKey& key,
+RecordStream::RecordStream(const LinkSetEnvironment& environment, LinkStatus& status, const PairKey& key,
                            std::unique_ptr<StreamSocket> socket)
     : environment_(environment),
       status_(status),

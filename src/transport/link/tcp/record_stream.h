@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/core/stream_socket.h"
-#include "transport/link/link_shard.h"
+#include "transport/link/link_set.h"
 #include "transport/link/session/session_cipher.h"
 
 namespace obt {
@@ -27,7 +27,7 @@ struct RecordHeader {
 class RecordStream {
  public:
   // It sends with `key`, and counts its bytes in `status`.
-  RecordStream(const ShardEnvironment& environment, LinkStatus& status, const PairKey& key,
+  RecordStream(const LinkSetEnvironment& environment, LinkStatus& status, const PairKey& key,
                std::unique_ptr<StreamSocket> socket);
 
   // Returns the peer's wire version once its hello has arrived. Records require that.
@@ -69,7 +69,7 @@ class RecordStream {
 
   bool fill_input(std::size_t size_bytes);
 
-  const ShardEnvironment& environment_;
+  const LinkSetEnvironment& environment_;
   LinkStatus& status_;
   std::unique_ptr<StreamSocket> socket_;
   Nonce nonce_;

@@ -32,7 +32,7 @@ struct StatusRecord {
 
 }  // namespace
 
-TcpContact::TcpContact(EventLoop& loop, ShardClient& client, LinkStatus& status,
+TcpContact::TcpContact(EventLoop& loop, LinkSetClient& client, LinkStatus& status,
                        std::unique_ptr<RecordStream> stream, DeliveryEstimator estimator,
                        TransportMonitor& transport)
     : loop_(loop),

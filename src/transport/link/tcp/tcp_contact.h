@@ -20,7 +20,7 @@ struct ContactDemand {
 
 class TcpContact {
  public:
-  TcpContact(EventLoop& loop, ShardClient& client, LinkStatus& status, std::unique_ptr<RecordStream> stream,
+  TcpContact(EventLoop& loop, LinkSetClient& client, LinkStatus& status, std::unique_ptr<RecordStream> stream,
              DeliveryEstimator estimator, TransportMonitor& transport);
 
   void notify_bundle_ready() { may_have_bundle_ = true; }
@@ -54,7 +54,7 @@ class TcpContact {
   void update_rates();
 
   EventLoop& loop_;
-  ShardClient& client_;
+  LinkSetClient& client_;
   LinkStatus& status_;
   const std::unique_ptr<RecordStream> stream_;
   DeliveryEstimator estimator_;

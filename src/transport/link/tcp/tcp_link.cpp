@@ -20,7 +20,7 @@ constexpr int kSearchTimePerConnectInterval = 10;
 
 }  // namespace
 
-TcpLink::TcpLink(const ShardEnvironment& environment, ShardClient& client, NodeId peer,
+TcpLink::TcpLink(const LinkSetEnvironment& environment, LinkSetClient& client, NodeId peer,
                  RejectedPacketCounts& rejected_records)
     : environment_(environment),
       loop_(environment.loop),

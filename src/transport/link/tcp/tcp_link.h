@@ -13,7 +13,7 @@ namespace obt {
 
 class TcpLink {
  public:
-  TcpLink(const ShardEnvironment& environment, ShardClient& client, NodeId peer,
+  TcpLink(const LinkSetEnvironment& environment, LinkSetClient& client, NodeId peer,
           RejectedPacketCounts& rejected_records);
 
   void add_connection(std::unique_ptr<StreamSocket> socket);
@@ -54,9 +54,9 @@ class TcpLink {
   void open_contact(Handshake handshake, const Confirmation& confirmation);
   void close_contact();
 
-  const ShardEnvironment& environment_;
+  const LinkSetEnvironment& environment_;
   EventLoop& loop_;
-  ShardClient& client_;
+  LinkSetClient& client_;
   RejectedPacketCounts& rejected_records_;
   LinkStatus status_;
   MismatchMonitor mismatch_monitor_{environment_, status_};

@@ -1,5 +1,5 @@
 // Deletions at a gateway whose catalog lacks the restores that another gateway has accepted.
-#include "archive/files/restore_claims.h"
+#include "archive/files/restore_references.h"
 
 #include <gmock/gmock.h>
 
@@ -15,9 +15,9 @@
 namespace obt {
 namespace {
 
-struct RestoreClaimsTest : testing::Test {
+struct RestoreReferencesTest : testing::Test {
   struct Gateway {
-    explicit Gateway(RestoreClaimsTest& test)
+    explicit Gateway(RestoreReferencesTest& test)
         : catalog(*process.store, test.cluster, process.loop, problems), files(catalog, test.store) {
       set_status(test.file);
     }
@@ -34,12 +34,12 @@ struct RestoreClaimsTest : testing::Test {
     PublishedFiles files;
   };
 
-  RestoreClaimsTest() { store->create_record(format_file_key(file), as_bytes("content")); }
+  RestoreReferencesTest() { store->create_record(format_file_key(file), as_bytes("content")); }
 
   bool has_file() const { return store->read_record(format_file_key(file)).has_value(); }
   bool append_ticket() const {
-    const PullRecord record{.tickets = {{.request = {.id = claim.pull_id}, .number = 1}}};
-    return RecordLog(*store, claim.log_key).append_record({}, record).is_appended;
+    const PullRecord record{.tickets = {{.request = {.id = reference.pull_id}, .number = 1}}};
+    return RecordLog(*store, reference.log_key).append_record({}, record).is_appended;
   }
 
   const ClusterConfig cluster{.archive = {.store = "/store"}, .nodes = {{.name = "sat", .id = 1}}};
@@ -51,7 +51,8 @@ struct RestoreClaimsTest : testing::Test {
                             .state = TransferState::kVisible,
                             .sequence = 1,
                             .node_name = "sat"};
-  const RestoreClaim claim{.pull_id = {2, 2}, .sha256 = {7}, .ticket_index = 0, .log_key = "pulls/sat"};
+  const RestoreReference reference{
+      .pull_id = {2, 2}, .sha256 = {7}, .ticket_index = 0, .log_key = "pulls/sat"};
   SimulatedFileSystem disk{1};
   SeededRandom random{1};
   std::shared_ptr<ObjectStore> store = create_directory_store({"/store", "test"}, disk, random);
@@ -59,8 +60,8 @@ struct RestoreClaimsTest : testing::Test {
   Gateway deleting{*this};
 };
 
-TEST_F(RestoreClaimsTest, AcceptedRestoreBlocksDeletionUntilItIsFinal) {
-  create_restore_claim(*store, claim);
+TEST_F(RestoreReferencesTest, AcceptedRestoreBlocksDeletionUntilItIsFinal) {
+  create_restore_reference(*store, reference);
   restoring.files.fence_deletions();
   ASSERT_TRUE(append_ticket());
 
@@ -68,23 +69,23 @@ TEST_F(RestoreClaimsTest, AcceptedRestoreBlocksDeletionUntilItIsFinal) {
       [&] {
         deleting.files.delete_files({&file, 1});
       },
-      testing::ThrowsMessage<Error>(testing::HasSubstr(to_string(claim.pull_id))));
+      testing::ThrowsMessage<Error>(testing::HasSubstr(to_string(reference.pull_id))));
   EXPECT_TRUE(has_file());
 
   deleting.set_status(
-      {.id = claim.pull_id, .direction = Direction::kPull, .state = TransferState::kAbandoned});
+      {.id = reference.pull_id, .direction = Direction::kPull, .state = TransferState::kAbandoned});
   deleting.files.delete_files({&file, 1});
   EXPECT_FALSE(has_file());
   EXPECT_TRUE(store->list_children("restores").empty());
 }
 
-TEST_F(RestoreClaimsTest, PruneSkipsAFileThatIsClaimedAfterItsSelection) {
+TEST_F(RestoreReferencesTest, PruneSkipsAFileThatIsReferencedAfterItsSelection) {
   std::vector files{file, file};
   files.back().id = {3, 3};
   files.back().sequence = 2;
   files.back().content->sha256 = {8};
   store->create_record(format_file_key(files.back()), as_bytes("other content"));
-  create_restore_claim(*store, claim);
+  create_restore_reference(*store, reference);
   restoring.files.fence_deletions();
   ASSERT_TRUE(append_ticket());
 
@@ -94,20 +95,20 @@ TEST_F(RestoreClaimsTest, PruneSkipsAFileThatIsClaimedAfterItsSelection) {
   EXPECT_FALSE(store->read_record(format_file_key(files.front())));
 }
 
-TEST_F(RestoreClaimsTest, DeletionThatLosesItsIndexListsTheClaimsAgainOnlyAfterAFence) {
+TEST_F(RestoreReferencesTest, DeletionThatLosesItsIndexListsTheReferencesAgainOnlyAfterAFence) {
   const auto append_other_deletion = [&](std::uint64_t index) {
     const DeletionRecord record{.ids = {{4, index}}, .is_finished = true};
     ASSERT_TRUE(
         store->create_record(RecordLog(*store, kDeletionLogKey).format_key(index), encode_record(record)));
   };
-  // A listing removes the damaged claim, so the store shows whether an attempt has listed the claims.
+  // A listing removes the damaged reference, so the store shows whether an attempt has listed the references.
   const std::string damaged_key = "restores/damaged";
-  std::vector<bool> has_listed_claims;
+  std::vector<bool> has_listed_references;
   const auto lose_race = [&] {
-    has_listed_claims.push_back(store->create_record(damaged_key, as_bytes("damaged")));
-    if (has_listed_claims.size() < 3) return append_other_deletion(has_listed_claims.size() - 1);
+    has_listed_references.push_back(store->create_record(damaged_key, as_bytes("damaged")));
+    if (has_listed_references.size() < 3) return append_other_deletion(has_listed_references.size() - 1);
     append_other_deletion(2);
-    create_restore_claim(*store, claim);
+    create_restore_reference(*store, reference);
     restoring.files.fence_deletions();
     append_other_deletion(4);
     ASSERT_TRUE(append_ticket());
@@ -117,39 +118,39 @@ TEST_F(RestoreClaimsTest, DeletionThatLosesItsIndexListsTheClaimsAgainOnlyAfterA
       [&] {
         deleting.files.delete_files({&file, 1}, DeletionKind::kRemoval, lose_race);
       },
-      testing::ThrowsMessage<Error>(testing::HasSubstr(to_string(claim.pull_id))));
-  EXPECT_THAT(has_listed_claims, testing::ElementsAre(true, false, false));
+      testing::ThrowsMessage<Error>(testing::HasSubstr(to_string(reference.pull_id))));
+  EXPECT_THAT(has_listed_references, testing::ElementsAre(true, false, false));
   EXPECT_TRUE(has_file());
 }
 
-TEST_F(RestoreClaimsTest, LoggedOutcomeEndsAClaimThatTheCatalogLacks) {
-  RestoreClaim later_claim = claim;
-  later_claim.ticket_index.reset();
-  create_restore_claim(*store, claim);
-  create_restore_claim(*store, later_claim);
+TEST_F(RestoreReferencesTest, LoggedOutcomeEndsAReferenceThatTheCatalogLacks) {
+  RestoreReference later_reference = reference;
+  later_reference.ticket_index.reset();
+  create_restore_reference(*store, reference);
+  create_restore_reference(*store, later_reference);
   ASSERT_TRUE(append_ticket());
   const auto write_outcome = [&](std::uint64_t index, const TransferId& id) {
-    store->create_record(RecordLog(*store, claim.log_key).format_key(index),
+    store->create_record(RecordLog(*store, reference.log_key).format_key(index),
                          encode_record(PullRecord{.outcomes = {{.request = {.id = id}}}}));
   };
   write_outcome(1, {3, 3});
-  EXPECT_THAT(collect_restore_claims(*store, deleting.catalog), testing::SizeIs(2));
-  write_outcome(2, claim.pull_id);
+  EXPECT_THAT(collect_restore_references(*store, deleting.catalog), testing::SizeIs(2));
+  write_outcome(2, reference.pull_id);
   deleting.files.delete_files({&file, 1});
   EXPECT_FALSE(has_file());
   EXPECT_TRUE(store->list_children("restores").empty());
 }
 
-TEST_F(RestoreClaimsTest, DeletionPreventsTheTicketOfAnInterruptedRestore) {
-  create_restore_claim(*store, claim);
+TEST_F(RestoreReferencesTest, DeletionPreventsTheTicketOfAnInterruptedRestore) {
+  create_restore_reference(*store, reference);
   restoring.files.fence_deletions();
   deleting.files.delete_files({&file, 1});
   EXPECT_FALSE(has_file());
   EXPECT_FALSE(append_ticket());
 }
 
-TEST_F(RestoreClaimsTest, FullStoreDeletesAndRecordsOnlyAnUnclaimedFile) {
-  create_restore_claim(*store, claim);
+TEST_F(RestoreReferencesTest, FullStoreDeletesAndRecordsOnlyAnUnreferencedFile) {
+  create_restore_reference(*store, reference);
   disk.set_capacity(disk.get_used_bytes());
   EXPECT_THROW(deleting.files.delete_files({&file, 1}), Error);
   EXPECT_TRUE(has_file());
@@ -165,7 +166,7 @@ TEST_F(RestoreClaimsTest, FullStoreDeletesAndRecordsOnlyAnUnclaimedFile) {
   EXPECT_THAT(deleted_keys, testing::ElementsAre(format_file_key(file)));
 }
 
-TEST_F(RestoreClaimsTest, FenceRevealsAnEarlierDeletion) {
+TEST_F(RestoreReferencesTest, FenceRevealsAnEarlierDeletion) {
   deleting.files.delete_files({&file, 1});
   EXPECT_FALSE(restoring.catalog.read_status(file.id)->is_deleted);
   restoring.files.fence_deletions();

@@ -1,4 +1,4 @@
-#include "transport/link/session/encrypted_shard.h"
+#include "transport/link/session/encrypted_link_set.h"
 
 #include "transport/link/ltp/plain_link_layer.h"
 #include "transport/link/ltp/segment.h"
@@ -9,14 +9,14 @@ namespace {
 // Also bounds the reaction to a wall clock step or a key change.
 constexpr Duration kWindowScanInterval = 1s;
 
-bool has_role(const ShardEnvironment& environment, NodeId node, Role role) {
+bool has_role(const LinkSetEnvironment& environment, NodeId node, Role role) {
   return environment.cluster.get_node(node).role == role;
 }
 
 }  // namespace
 
-EncryptedShard::EncryptedShard(const ShardEnvironment& environment, ShardClient& client,
-                               EncryptedShardOptions options)
+EncryptedLinkSet::EncryptedLinkSet(const LinkSetEnvironment& environment, LinkSetClient& client,
+                                   EncryptedLinkSetOptions options)
     : options_(std::move(options)),
       context_{environment, client, environment.loop.get_wall_time(), DatagramBatch(environment.socket)},
       environment_(context_.environment),
@@ -31,7 +31,7 @@ EncryptedShard::EncryptedShard(const ShardEnvironment& environment, ShardClient&
   }
 }
 
-void EncryptedShard::handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) {
+void EncryptedLinkSet::handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) {
   if (batch.empty() || datagram_size == 0) {
     ++context_.rejected_packets.malformed;
     return;
@@ -49,40 +49,40 @@ void EncryptedShard::handle_datagrams(SourceAddress source, ByteView batch, std:
   if (previous_link != nullptr) previous_link->handle_batch_end();
 }
 
-void EncryptedShard::set_windows(SharedWindows windows) {
+void EncryptedLinkSet::set_windows(SharedWindows windows) {
   context_.windows = std::move(windows);
   context_.receive_window_bytes = std::max(
       context_.receive_window_bytes, compute_receive_window_bytes(context_.windows->get_peak_receive_rate()));
   window_timer_.arm_after(0s);
 }
 
-void EncryptedShard::request_contact(NodeId peer, MonotonicTime end_time) {
+void EncryptedLinkSet::request_contact(NodeId peer, MonotonicTime end_time) {
   if (PeerLink* link = find_or_create_link(peer)) link->request_contact(end_time);
 }
 
-void EncryptedShard::maintain_contact(NodeId peer) {
+void EncryptedLinkSet::maintain_contact(NodeId peer) {
   if (PeerLink* link = find_or_create_link(peer)) link->maintain_contact();
 }
 
-void EncryptedShard::notify_bundle_ready(NodeId peer) {
+void EncryptedLinkSet::notify_bundle_ready(NodeId peer) {
   if (const auto link = links_.find(peer); link != links_.end()) link->second.notify_bundle_ready();
 }
 
-void EncryptedShard::send_control_message(NodeId peer, Bytes message, Duration maximum_delay) {
+void EncryptedLinkSet::send_control_message(NodeId peer, Bytes message, Duration maximum_delay) {
   links_.at(peer).send_control_message(message, maximum_delay);
 }
 
-void EncryptedShard::set_beacon_payload(NodeId peer, Bytes payload) {
+void EncryptedLinkSet::set_beacon_payload(NodeId peer, Bytes payload) {
   OBT_CHECK(payload.size() <= kMaximumBeaconPayloadBytes);
   if (PeerLink* link = find_or_create_link(peer)) link->set_beacon_payload(std::move(payload));
 }
 
-LinkStatus EncryptedShard::get_status(NodeId peer) const {
+LinkStatus EncryptedLinkSet::get_status(NodeId peer) const {
   const auto link = links_.find(peer);
   return link == links_.end() ? LinkStatus{.peer = peer} : link->second.get_status();
 }
 
-std::vector<LinkStatus> EncryptedShard::list_statuses() const {
+std::vector<LinkStatus> EncryptedLinkSet::list_statuses() const {
   std::vector<LinkStatus> statuses;
   statuses.reserve(links_.size());
   for (const auto& [peer, link] : links_) statuses.push_back(link.get_status());
@@ -90,12 +90,12 @@ std::vector<LinkStatus> EncryptedShard::list_statuses() const {
   return statuses;
 }
 
-PeerLink* EncryptedShard::find_link(NodeId peer) {
+PeerLink* EncryptedLinkSet::find_link(NodeId peer) {
   const auto link = links_.find(peer);
   return link != links_.end() ? &link->second : nullptr;
 }
 
-PeerLink* EncryptedShard::find_or_create_link(NodeId peer) {
+PeerLink* EncryptedLinkSet::find_or_create_link(NodeId peer) {
   if (PeerLink* link = find_link(peer)) return link;
   if (peer == environment_.self || !environment_.owns_link(peer) ||
       environment_.cluster.find_node(peer) == nullptr)
@@ -109,7 +109,7 @@ PeerLink* EncryptedShard::find_or_create_link(NodeId peer) {
 }
 
 // Returns the link that the datagram authenticated for, or null after counting it as rejected.
-PeerLink* EncryptedShard::handle_datagram(MonotonicTime now, SourceAddress source, ByteView datagram) {
+PeerLink* EncryptedLinkSet::handle_datagram(MonotonicTime now, SourceAddress source, ByteView datagram) {
   if (datagram.size() <= kMaximumDatagramBytes) {
     if (const std::optional<ShortHeader> header = parse_short_header(datagram))
       return handle_packet(now, source, *header, datagram);
@@ -130,8 +130,8 @@ PeerLink* EncryptedShard::handle_datagram(MonotonicTime now, SourceAddress sourc
 }
 
 // Hints collide, and each wrong candidate costs a decryption. `source` only orders the attempts.
-PeerLink* EncryptedShard::handle_packet(MonotonicTime now, SourceAddress source, const ShortHeader& header,
-                                        ByteView datagram) {
+PeerLink* EncryptedLinkSet::handle_packet(MonotonicTime now, SourceAddress source, const ShortHeader& header,
+                                          ByteView datagram) {
   std::vector<LinkCandidate>& candidates = context_.links_by_hint[header.sender_hint];
   const auto likeliest = std::ranges::find(candidates, source, &LinkCandidate::source);
   if (likeliest != candidates.end() && likeliest != candidates.begin())
@@ -146,12 +146,12 @@ PeerLink* EncryptedShard::handle_packet(MonotonicTime now, SourceAddress source,
   return nullptr;
 }
 
-void EncryptedShard::pass_on_datagram(SourceAddress source, ByteView datagram) {
+void EncryptedLinkSet::pass_on_datagram(SourceAddress source, ByteView datagram) {
   if (options_.handle_foreign_datagram) return options_.handle_foreign_datagram(source, datagram);
   ++context_.rejected_packets.unauthenticated;
 }
 
-PeerLink* EncryptedShard::handle_beacon(SourceAddress source, ByteView datagram) {
+PeerLink* EncryptedLinkSet::handle_beacon(SourceAddress source, ByteView datagram) {
   Decoder decoder(datagram.subspan(1));
   const auto header = decoder.read_value<BeaconHeader>();
   const ByteView message = decoder.get_remaining();
@@ -179,7 +179,7 @@ PeerLink* EncryptedShard::handle_beacon(SourceAddress source, ByteView datagram)
 }
 
 // Recognizes a plain LTP segment, and a beacon of another wire version. Throws kMalformedData.
-void EncryptedShard::identify_foreign_datagram(ByteView datagram) {
+void EncryptedLinkSet::identify_foreign_datagram(ByteView datagram) {
   if (const std::optional<BeaconPrefix> prefix = parse_beacon_prefix(datagram)) {
     record_mismatch(prefix->sender,
                     {.kind = MismatchKind::kWireVersion, .wire_version = prefix->wire_version});
@@ -190,24 +190,24 @@ void EncryptedShard::identify_foreign_datagram(ByteView datagram) {
   }
 }
 
-void EncryptedShard::record_mismatch(NodeId peer, const PeerMismatch& mismatch) {
+void EncryptedLinkSet::record_mismatch(NodeId peer, const PeerMismatch& mismatch) {
   if (PeerLink* link = find_or_create_link(peer)) link->handle_mismatch(mismatch);
 }
 
-void EncryptedShard::check_key_generation() {
+void EncryptedLinkSet::check_key_generation() {
   const std::uint64_t generation = environment_.keys.get_generation();
   if (std::exchange(key_generation_, generation) == generation) return;
   for (const LinkStatus& status : list_statuses()) links_.at(status.peer).handle_key_change();
 }
 
-void EncryptedShard::poll_links_near_window(WallTime time) {
+void EncryptedLinkSet::poll_links_near_window(WallTime time) {
   for (const NodeId peer :
        context_.windows->list_peers_near_window(time, kBeaconMargin + kWindowScanInterval)) {
     if (PeerLink* link = find_or_create_link(peer)) link->poll_link();
   }
 }
 
-void EncryptedShard::scan_windows() {
+void EncryptedLinkSet::scan_windows() {
   check_key_generation();
   const WallTime wall_time = environment_.loop.get_wall_time();
   poll_links_near_window(wall_time);

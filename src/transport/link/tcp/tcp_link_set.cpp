@@ -1,4 +1,4 @@
-#include "transport/link/tcp/tcp_shard.h"
+#include "transport/link/tcp/tcp_link_set.h"
 
 #include <unordered_map>
 
@@ -7,11 +7,11 @@
 namespace obt {
 namespace {
 
-class TcpShard final : public LinkShard {
+class TcpLinkSet final : public LinkSet {
  public:
-  TcpShard(const ShardEnvironment& environment, ShardClient& client,
-           std::unique_ptr<LinkShard> datagram_shard)
-      : environment_(environment), client_(client), datagram_shard_(std::move(datagram_shard)) {
+  TcpLinkSet(const LinkSetEnvironment& environment, LinkSetClient& client,
+             std::unique_ptr<LinkSet> datagram_link_set)
+      : environment_(environment), client_(client), datagram_link_set_(std::move(datagram_link_set)) {
     environment_.streams->set_accept_handler([this](NodeId peer, std::unique_ptr<StreamSocket> socket) {
       if (TcpLink* link = find_or_create_link(peer)) return link->add_connection(std::move(socket));
       ++rejected_records_.unauthenticated;
@@ -19,40 +19,40 @@ class TcpShard final : public LinkShard {
   }
 
   void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) override {
-    datagram_shard_->handle_datagrams(source, batch, datagram_size);
+    datagram_link_set_->handle_datagrams(source, batch, datagram_size);
   }
-  void set_windows(SharedWindows windows) override { datagram_shard_->set_windows(std::move(windows)); }
+  void set_windows(SharedWindows windows) override { datagram_link_set_->set_windows(std::move(windows)); }
   void set_beacon_payload(NodeId peer, Bytes payload) override {
-    datagram_shard_->set_beacon_payload(peer, std::move(payload));
+    datagram_link_set_->set_beacon_payload(peer, std::move(payload));
   }
 
   void request_contact(NodeId peer, MonotonicTime end_time) override {
     if (TcpLink* link = find_or_create_link(peer)) return link->request_contact(end_time);
-    datagram_shard_->request_contact(peer, end_time);
+    datagram_link_set_->request_contact(peer, end_time);
   }
 
   void maintain_contact(NodeId peer) override {
     if (TcpLink* link = find_or_create_link(peer)) return link->maintain_contact();
-    datagram_shard_->maintain_contact(peer);
+    datagram_link_set_->maintain_contact(peer);
   }
 
   void notify_bundle_ready(NodeId peer) override {
     if (TcpLink* link = find_link(peer)) return link->notify_bundle_ready();
-    datagram_shard_->notify_bundle_ready(peer);
+    datagram_link_set_->notify_bundle_ready(peer);
   }
 
   void send_control_message(NodeId peer, Bytes message, Duration maximum_delay) override {
     if (TcpLink* link = find_link(peer)) return link->send_control_message(message, maximum_delay);
-    datagram_shard_->send_control_message(peer, std::move(message), maximum_delay);
+    datagram_link_set_->send_control_message(peer, std::move(message), maximum_delay);
   }
 
   LinkStatus get_status(NodeId peer) const override {
     const TcpLink* link = find_link(peer);
-    return link != nullptr ? link->get_status() : datagram_shard_->get_status(peer);
+    return link != nullptr ? link->get_status() : datagram_link_set_->get_status(peer);
   }
 
   std::vector<LinkStatus> list_statuses() const override {
-    std::vector<LinkStatus> statuses = datagram_shard_->list_statuses();
+    std::vector<LinkStatus> statuses = datagram_link_set_->list_statuses();
     std::erase_if(statuses, [&](const LinkStatus& status) { return links_.contains(status.peer); });
     for (const auto& [peer, link] : links_) statuses.push_back(link->get_status());
     std::ranges::sort(statuses, {}, &LinkStatus::peer);
@@ -60,7 +60,7 @@ class TcpShard final : public LinkShard {
   }
 
   RejectedPacketCounts get_rejected_packet_counts() const override {
-    RejectedPacketCounts counts = datagram_shard_->get_rejected_packet_counts();
+    RejectedPacketCounts counts = datagram_link_set_->get_rejected_packet_counts();
     counts += rejected_records_;
     return counts;
   }
@@ -82,18 +82,18 @@ class TcpShard final : public LinkShard {
     return (links_[peer] = std::make_unique<TcpLink>(environment_, client_, peer, rejected_records_)).get();
   }
 
-  const ShardEnvironment environment_;
-  ShardClient& client_;
-  const std::unique_ptr<LinkShard> datagram_shard_;
+  const LinkSetEnvironment environment_;
+  LinkSetClient& client_;
+  const std::unique_ptr<LinkSet> datagram_link_set_;
   RejectedPacketCounts rejected_records_;
   std::unordered_map<NodeId, std::unique_ptr<TcpLink>> links_;
 };
 
 }  // namespace
 
-std::unique_ptr<LinkShard> add_tcp_links(const ShardEnvironment& environment, ShardClient& client,
-                                         std::unique_ptr<LinkShard> datagram_shard) {
-  return std::make_unique<TcpShard>(environment, client, std::move(datagram_shard));
+std::unique_ptr<LinkSet> add_tcp_links(const LinkSetEnvironment& environment, LinkSetClient& client,
+                                       std::unique_ptr<LinkSet> datagram_link_set) {
+  return std::make_unique<TcpLinkSet>(environment, client, std::move(datagram_link_set));
 }
 
 }  // namespace obt

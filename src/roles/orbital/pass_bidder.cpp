@@ -1,4 +1,4 @@
-#include "roles/orbital/pass_claimant.h"
+#include "roles/orbital/pass_bidder.h"
 
 namespace obt {
 namespace {
@@ -12,40 +12,39 @@ constexpr Duration kMaximumDrainDuration = 1s;
 
 }  // namespace
 
-PassClaimant::PassClaimant(CustodyAgent& agent, const DownlinkSelector& downlink, const PullPlanner& pulls)
+PassBidder::PassBidder(CustodyAgent& agent, const DownlinkSelector& downlink, const PullPlanner& pulls)
     : agent_(agent), downlink_(downlink), pulls_(pulls) {
   schedule_update();
 }
 
-void PassClaimant::schedule_update() {
+void PassBidder::schedule_update() {
   if (agent_.context.cluster.has_crosslinks()) update_timer_.arm_after(0s);
 }
 
 // A new push can be sent only after its commit, which follows schedule_update().
-void PassClaimant::handle_sendable_push() {
+void PassBidder::handle_sendable_push() {
   if (!demand_.downlink) schedule_update();
 }
 
-// A transfer waits for its predecessors, so the claim has the most urgent values among `entries`.
-std::optional<PassClaim> PassClaimant::compute_claim(const std::vector<const CustodyEntry*>& entries,
-                                                     WallTime now) {
+// A transfer waits for its predecessors, so the bid has the most urgent values among `entries`.
+std::optional<PassBid> PassBidder::compute_bid(const std::vector<const CustodyEntry*>& entries,
+                                               WallTime now) {
   if (entries.empty()) return std::nullopt;
-  PassClaim claim{.priority = INT32_MIN, .submission_time = WallTime::max()};
-  for (const CustodyEntry* entry : entries)
-    claim.priority = std::max(claim.priority, entry->manifest->priority);
+  PassBid bid{.priority = INT32_MIN, .submission_time = WallTime::max()};
+  for (const CustodyEntry* entry : entries) bid.priority = std::max(bid.priority, entry->manifest->priority);
   for (const CustodyEntry* entry : entries) {
     if (entry->is_admitted && entry->manifest->deadline)
       admitted_deadlines_[entry->id] = *entry->manifest->deadline;
-    claim.is_admitted |= admitted_deadlines_.contains(entry->id);
-    if (entry->manifest->priority < claim.priority) continue;
-    claim.submission_time = std::min(claim.submission_time, get_creation_time(entry->id));
+    bid.is_admitted |= admitted_deadlines_.contains(entry->id);
+    if (entry->manifest->priority < bid.priority) continue;
+    bid.submission_time = std::min(bid.submission_time, get_creation_time(entry->id));
     if (const std::optional<WallTime>& deadline = entry->manifest->deadline; deadline > now)
-      claim.deadline = std::min(*deadline, claim.deadline.value_or(*deadline));
+      bid.deadline = std::min(*deadline, bid.deadline.value_or(*deadline));
   }
-  return claim;
+  return bid;
 }
 
-std::map<NodeId, Duration> PassClaimant::estimate_drain_durations() const {
+std::map<NodeId, Duration> PassBidder::estimate_drain_durations() const {
   std::map<NodeId, Duration> durations;
   for (const NodeId station : agent_.peers.get_open_peers()) {
     if (!agent_.context.link_obstacles.get_pass_grant(station).has_downlink) continue;
@@ -57,7 +56,7 @@ std::map<NodeId, Duration> PassClaimant::estimate_drain_durations() const {
 }
 
 // A contact whose share has fallen would still be sending long after the others have finished.
-bool PassClaimant::discard_slow_read_ahead() {
+bool PassBidder::discard_slow_read_ahead() {
   const std::map<NodeId, Duration> durations = estimate_drain_durations();
   Duration shortest = Duration::max();
   for (const auto& [station, duration] : durations) shortest = std::min(shortest, duration);
@@ -70,11 +69,11 @@ bool PassClaimant::discard_slow_read_ahead() {
   return has_discarded;
 }
 
-// A claim outlasts the reading of its data by the time that the link needs to send what has been read ahead.
-void PassClaimant::update_downlink_claim(PassDemand& demand, const std::optional<PassClaim>& claim) {
+// A bid outlasts the reading of its data by the time that the link needs to send what has been read ahead.
+void PassBidder::update_downlink_bid(PassDemand& demand, const std::optional<PassBid>& bid) {
   const MonotonicTime now = agent_.context.get_time();
-  const std::optional<PassClaim>& previous = demand_.downlink;
-  if (!previous || (claim && get_claim_rank(*claim) <= get_claim_rank(*previous))) {
+  const std::optional<PassBid>& previous = demand_.downlink;
+  if (!previous || (bid && get_bid_rank(*bid) <= get_bid_rank(*previous))) {
     drain_end_time_.reset();
   } else if (!drain_end_time_) {
     drain_end_time_ = now;
@@ -85,11 +84,11 @@ void PassClaimant::update_downlink_claim(PassDemand& demand, const std::optional
     }
   }
   if (drain_end_time_ <= now) drain_end_time_.reset();
-  demand.downlink = drain_end_time_ ? previous : claim;
-  if (!claim) demand.downlink_end_time = drain_end_time_;
+  demand.downlink = drain_end_time_ ? previous : bid;
+  if (!bid) demand.downlink_end_time = drain_end_time_;
 }
 
-void PassClaimant::update_demand() {
+void PassBidder::update_demand() {
   const WallTime now = agent_.get_wall_time();
   std::erase_if(admitted_deadlines_, [&](const auto& item) {
     return item.second < now || agent_.ledger.find_entry(item.first) == nullptr;
@@ -100,12 +99,12 @@ void PassClaimant::update_demand() {
     return status != nullptr && status->plan_version > agent_.context.plan->get_version();
   });
   const WaitingPushes pushes = downlink_.list_waiting_pushes();
-  PassDemand demand{.uplink = compute_claim(pulls_.list_waiting_pulls(), now),
+  PassDemand demand{.uplink = compute_bid(pulls_.list_waiting_pulls(), now),
                     .waiting_push_bytes = pushes.size_bytes,
                     .has_transfers = awaits_plan || !agent_.ledger.get_entries().empty()};
-  std::optional<PassClaim> claim = compute_claim(pushes.entries, now);
-  if (!claim && demand_.downlink && discard_slow_read_ahead()) claim = demand_.downlink;
-  update_downlink_claim(demand, claim);
+  std::optional<PassBid> bid = compute_bid(pushes.entries, now);
+  if (!bid && demand_.downlink && discard_slow_read_ahead()) bid = demand_.downlink;
+  update_downlink_bid(demand, bid);
   if (std::exchange(demand_, demand) != demand) agent_.link->set_pass_demand(demand);
   const bool is_busy = demand.has_transfers && !agent_.peers.get_open_peers().empty();
   update_timer_.arm_after(is_busy ? kBusyDemandInterval : kIdleDemandInterval);

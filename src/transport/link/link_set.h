@@ -6,7 +6,7 @@
 
 namespace obt {
 
-struct ShardEnvironment : LinkDevices {
+struct LinkSetEnvironment : LinkDevices {
   NodeId self;
   BootId boot_id;
   const KeyRing& keys;
@@ -19,7 +19,7 @@ struct ShardEnvironment : LinkDevices {
 };
 
 // take_bundle() is called when the pacer can send the bundle's first packet.
-class ShardClient : public LinkClient {
+class LinkSetClient : public LinkClient {
  public:
   virtual void handle_status_change(NodeId peer) = 0;
   virtual bool may_transmit(NodeId peer) const = 0;
@@ -27,13 +27,13 @@ class ShardClient : public LinkClient {
 };
 
 // A callback may call any method. Only handle_datagrams() and timers invoke callbacks.
-class LinkShard : public ContactControl {
+class LinkSet : public ContactControl {
  public:
   // `batch` holds datagrams of datagram_size bytes; the last may be shorter.
   virtual void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) = 0;
   virtual void set_windows(SharedWindows windows) = 0;
 };
 
-std::unique_ptr<LinkShard> create_link_shard(const ShardEnvironment& environment, ShardClient& client);
+std::unique_ptr<LinkSet> create_link_set(const LinkSetEnvironment& environment, LinkSetClient& client);
 
 }  // namespace obt

@@ -1,10 +1,10 @@
-// Runs one LinkShard on its link thread, and passes its callbacks to the engine's thread.
+// Runs one LinkSet on its link thread, and passes its callbacks to the engine's thread.
 #pragma once
 
 #include <mutex>
 
-#include "transport/link/link_shard.h"
-#include "transport/link/relay/relay_shard.h"
+#include "transport/link/link_set.h"
+#include "transport/link/relay/relay_link_set.h"
 #include "transport/link/threads/bundle_queue.h"
 #include "transport/link/threads/bundle_supplier.h"
 #include "transport/link/threads/callback_batch.h"
@@ -21,13 +21,13 @@ struct EngineHandle {
   std::atomic<std::uint64_t> undelivered_bytes = 0;  // Received, and waiting for the engine's thread.
 };
 
-class ShardRunner final : private ShardClient, NeighborClient {
+class LinkSetRunner final : private LinkSetClient, NeighborClient {
  public:
-  ShardRunner(const LinkEnvironment& environment, std::size_t thread_index, EngineHandle& engine);
+  LinkSetRunner(const LinkEnvironment& environment, std::size_t thread_index, EngineHandle& engine);
 
   // For the link thread. A call with the contact_number of a contact that has closed does nothing.
-  LinkShard& get_shard() { return *shard_; }
-  RelayShard* find_relay_shard() { return relay_shard_; }
+  LinkSet& get_link_set() { return *link_set_; }
+  RelayLinkSet* find_relay_link_set() { return relay_link_set_; }
   void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size);
   void send_datagram(NodeId peer, ByteView datagram) {
     gate_.send_datagrams(peer, datagram, datagram.size());
@@ -74,8 +74,9 @@ class ShardRunner final : private ShardClient, NeighborClient {
   mutable CallbackBatch events_;
   std::unordered_map<NodeId, BundleQueue> queues_;  // Of the contacts that are blind or open.
   MonotonicTime introduction_time_;                 // When those that were passed on have used up their rate.
-  std::unique_ptr<LinkShard> shard_;
-  RelayShard* relay_shard_ = dynamic_cast<RelayShard*>(shard_.get());  // Null if the node does not relay.
+  std::unique_ptr<LinkSet> link_set_;
+  RelayLinkSet* relay_link_set_ =
+      dynamic_cast<RelayLinkSet*>(link_set_.get());  // Null if the node does not relay.
 
   mutable std::mutex status_mutex_;  // Guards the remaining members.
   std::unordered_map<NodeId, LinkStatus> statuses_;

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "transport/link/relay_report.h"
-#include "transport/link/session/encrypted_shard.h"
+#include "transport/link/session/encrypted_link_set.h"
 
 namespace obt {
 
@@ -17,11 +17,11 @@ inline constexpr std::size_t kProbeSubflow = kDataSubflowCount;
 
 using RelaySender = std::function<void(const RelayHop& hop, ByteView batch, std::size_t datagram_size)>;
 
-class MultipathShard final : public LinkShard {
+class MultipathLinkSet final : public LinkSet {
  public:
-  MultipathShard(const ShardEnvironment& environment, ShardClient& client, RelaySender send_relayed,
-                 const std::function<void()>& handle_link_change = nullptr);
-  ~MultipathShard() override;
+  MultipathLinkSet(const LinkSetEnvironment& environment, LinkSetClient& client, RelaySender send_relayed,
+                   const std::function<void()>& handle_link_change = nullptr);
+  ~MultipathLinkSet() override;
 
   void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) override;
   void set_windows(SharedWindows windows) override;
@@ -34,7 +34,7 @@ class MultipathShard final : public LinkShard {
   std::vector<LinkStatus> list_statuses() const override;
   RejectedPacketCounts get_rejected_packet_counts() const override;
 
-  EncryptedShard& get_subflow(std::size_t index) const;
+  EncryptedLinkSet& get_subflow(std::size_t index) const;
 
  private:
   class Subflow;
@@ -43,8 +43,8 @@ class MultipathShard final : public LinkShard {
   void close_secondary_subflows(NodeId peer);
   void record_relayed_bundle(const LinkStatus& link, std::size_t size_bytes, bool is_sent);
 
-  const ShardEnvironment environment_;
-  ShardClient& client_;
+  const LinkSetEnvironment environment_;
+  LinkSetClient& client_;
   const RelaySender send_relayed_;
   const bool is_station_ = environment_.cluster.get_node(environment_.self).role == Role::kStation;
   std::vector<std::unique_ptr<Subflow>> subflows_;

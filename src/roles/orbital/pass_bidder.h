@@ -7,9 +7,9 @@
 
 namespace obt {
 
-class PassClaimant {
+class PassBidder {
  public:
-  PassClaimant(CustodyAgent& agent, const DownlinkSelector& downlink, const PullPlanner& pulls);
+  PassBidder(CustodyAgent& agent, const DownlinkSelector& downlink, const PullPlanner& pulls);
 
   void schedule_update();  // After a new transfer.
   void handle_sendable_push();
@@ -17,8 +17,8 @@ class PassClaimant {
  private:
   std::map<NodeId, Duration> estimate_drain_durations() const;  // By station.
   bool discard_slow_read_ahead();                               // Returns whether there was any.
-  void update_downlink_claim(PassDemand& demand, const std::optional<PassClaim>& claim);
-  std::optional<PassClaim> compute_claim(const std::vector<const CustodyEntry*>& entries, WallTime now);
+  void update_downlink_bid(PassDemand& demand, const std::optional<PassBid>& bid);
+  std::optional<PassBid> compute_bid(const std::vector<const CustodyEntry*>& entries, WallTime now);
   void update_demand();
 
   CustodyAgent& agent_;
@@ -27,7 +27,7 @@ class PassClaimant {
   // Kept even if the schedule withdraws an admission: its cause may be the rate that another source took.
   std::map<TransferId, WallTime> admitted_deadlines_;
   PassDemand demand_;
-  std::optional<MonotonicTime> drain_end_time_;  // Of the data for which demand_ claims the downlink.
+  std::optional<MonotonicTime> drain_end_time_;  // Of the data for which demand_ bids for the downlink.
   Timer update_timer_{agent_.context.loop, [this] { update_demand(); }};
 };
 

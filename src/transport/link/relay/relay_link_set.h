@@ -4,11 +4,11 @@
 // nodes' datagrams are forwarded at once, so the node stores none of them.
 #pragma once
 
-#include "transport/link/link_shard.h"
+#include "transport/link/link_set.h"
 
 namespace obt {
 
-class RelayShard : public LinkShard {
+class RelayLinkSet : public LinkSet {
  public:
   virtual void set_crosslink_windows(SharedWindows windows) = 0;
   virtual void set_pass_demand(const PassDemand& demand) = 0;
@@ -16,6 +16,7 @@ class RelayShard : public LinkShard {
   virtual void send_neighbor_message(const std::vector<NodeId>& hops, const Buffer& message) = 0;
 };
 
-std::unique_ptr<RelayShard> create_relay_shard(const ShardEnvironment& environment, ShardClient& client);
+std::unique_ptr<RelayLinkSet> create_relay_link_set(const LinkSetEnvironment& environment,
+                                                    LinkSetClient& client);
 
 }  // namespace obt

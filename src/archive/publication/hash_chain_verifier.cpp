@@ -1,14 +1,14 @@
-#include "archive/publication/chain_verifier.h"
+#include "archive/publication/hash_chain_verifier.h"
 
 #include "format/manifest/hash_chain.h"
 
 namespace obt {
 
-ChainVerifier::ChainVerifier(const Content& content)
+HashChainVerifier::HashChainVerifier(const Content& content)
     : payload_bytes_(content.payload_bytes),
-      unmatched_claims_{{0, {kInitialChainState}}, {payload_bytes_, {content.payload_sha256}}} {}
+      unmatched_states_{{0, {kInitialHashState}}, {payload_bytes_, {content.payload_sha256}}} {}
 
-bool ChainVerifier::verify_part(PayloadReader& reader, Range part, const ByteSink& sink) {
+bool HashChainVerifier::verify_part(PayloadReader& reader, Range part, const ByteSink& sink) {
   bool is_valid = true;
   for (std::uint64_t offset = part.begin; offset < part.end; offset += kMaximumFragmentBytes) {
     const Range range{offset, std::min(offset + kMaximumFragmentBytes, part.end)};
@@ -20,7 +20,7 @@ bool ChainVerifier::verify_part(PayloadReader& reader, Range part, const ByteSin
   return is_valid;
 }
 
-std::optional<Fragment> ChainVerifier::read_verified_part(PayloadReader& reader, Range part) {
+std::optional<Fragment> HashChainVerifier::read_verified_part(PayloadReader& reader, Range part) {
   if (const std::optional<Fragment> fragment = read_valid_fragment(reader, part))
     return match_boundaries(*fragment) ? fragment : std::nullopt;
   if (!verify_part(reader, part, [](ByteView) {}))
@@ -28,12 +28,12 @@ std::optional<Fragment> ChainVerifier::read_verified_part(PayloadReader& reader,
   throw Error(ErrorCode::kUnavailable, "two reads of payload range [{}, {}) differ", part.begin, part.end);
 }
 
-IntervalSet ChainVerifier::get_corrupt_ranges() const {
+IntervalSet HashChainVerifier::get_corrupt_ranges() const {
   const std::scoped_lock lock(mutex_);
   return corrupt_ranges_;
 }
 
-std::optional<Fragment> ChainVerifier::read_valid_fragment(PayloadReader& reader, Range range) const {
+std::optional<Fragment> HashChainVerifier::read_valid_fragment(PayloadReader& reader, Range range) const {
   try {
     Fragment fragment = reader.read_fragment(range);
     // The checksums of an encrypted fragment prove nothing about the digest.
@@ -46,7 +46,7 @@ std::optional<Fragment> ChainVerifier::read_valid_fragment(PayloadReader& reader
   return std::nullopt;
 }
 
-void ChainVerifier::record_corrupt_segments(PayloadReader& reader, Range range) {
+void HashChainVerifier::record_corrupt_segments(PayloadReader& reader, Range range) {
   IntervalSet segments;
   const std::uint64_t unit_bytes = reader.get_discard_unit_bytes();
   for (std::uint64_t offset = range.begin; offset < range.end; offset += unit_bytes) {
@@ -57,27 +57,28 @@ void ChainVerifier::record_corrupt_segments(PayloadReader& reader, Range range) 
   corrupt_ranges_ |= segments.empty() ? IntervalSet(range) : segments;
 }
 
-bool ChainVerifier::match_boundaries(const Fragment& fragment) {
+bool HashChainVerifier::match_boundaries(const Fragment& fragment) {
   return add_verified_range(
       {fragment.offset, fragment.get_range().end, fragment.begin_state, fragment.end_state});
 }
 
-bool ChainVerifier::add_verified_range(const VerifiedRange& range) {
+bool HashChainVerifier::add_verified_range(const VerifiedRange& range) {
   const std::uint64_t side_bytes = std::min(range.end - range.begin, kMaximumFragmentBytes);
   const bool is_begin_match =
-      match_claim(range.begin, {range.begin_state, {range.begin, range.begin + side_bytes}});
-  const bool is_end_match = match_claim(range.end, {range.end_state, {range.end - side_bytes, range.end}});
+      match_boundary_state(range.begin, {range.begin_state, {range.begin, range.begin + side_bytes}});
+  const bool is_end_match =
+      match_boundary_state(range.end, {range.end_state, {range.end - side_bytes, range.end}});
   return is_begin_match && is_end_match;
 }
 
-// Either side of a break in the chain may be the wrong one, so both are corrupt.
-bool ChainVerifier::match_claim(std::uint64_t boundary, const Claim& claim) {
+// Either side of a break in the hash chain may be the wrong one, so both are corrupt.
+bool HashChainVerifier::match_boundary_state(std::uint64_t boundary, const BoundaryState& boundary_state) {
   const std::scoped_lock lock(mutex_);
-  const auto [other, is_first] = unmatched_claims_.emplace(boundary, claim);
+  const auto [other, is_first] = unmatched_states_.emplace(boundary, boundary_state);
   if (is_first) return true;
-  const bool is_match = other->second.state == claim.state;
-  if (!is_match) corrupt_ranges_ |= IntervalSet{claim.range, other->second.range};
-  unmatched_claims_.erase(other);
+  const bool is_match = other->second.state == boundary_state.state;
+  if (!is_match) corrupt_ranges_ |= IntervalSet{boundary_state.range, other->second.range};
+  unmatched_states_.erase(other);
   return is_match;
 }
 

@@ -1,4 +1,4 @@
-#include "transport/link/relay/multipath_shard.h"
+#include "transport/link/relay/multipath_link_set.h"
 
 #include "transport/link/relay/socket_decorator.h"
 
@@ -10,9 +10,9 @@ constexpr Duration kStationReportInterval = 250ms;
 }  // namespace
 
 // The links of one subflow index to all peers. It is their socket and their client.
-class MultipathShard::Subflow final : SocketDecorator, ShardClient {
+class MultipathLinkSet::Subflow final : SocketDecorator, LinkSetClient {
  public:
-  Subflow(MultipathShard& owner, EncryptedShardOptions options)
+  Subflow(MultipathLinkSet& owner, EncryptedLinkSetOptions options)
       : SocketDecorator(owner.environment_.socket),
         owner_(owner),
         client_(owner.client_),
@@ -20,7 +20,7 @@ class MultipathShard::Subflow final : SocketDecorator, ShardClient {
         links(replace_socket(owner.environment_), *this, std::move(options)) {}
 
  private:
-  ShardEnvironment replace_socket(const ShardEnvironment& environment) {
+  LinkSetEnvironment replace_socket(const LinkSetEnvironment& environment) {
     return {{environment.cluster, environment.loop, *this},
             environment.self,
             environment.boot_id,
@@ -102,19 +102,19 @@ class MultipathShard::Subflow final : SocketDecorator, ShardClient {
     return client_.may_transmit(next_hop);
   }
 
-  MultipathShard& owner_;
-  ShardClient& client_;
+  MultipathLinkSet& owner_;
+  LinkSetClient& client_;
   const std::size_t index_;
 
  public:
-  EncryptedShard links;
+  EncryptedLinkSet links;
 };
 
-MultipathShard::MultipathShard(const ShardEnvironment& environment, ShardClient& client,
-                               RelaySender send_relayed, const std::function<void()>& handle_link_change)
+MultipathLinkSet::MultipathLinkSet(const LinkSetEnvironment& environment, LinkSetClient& client,
+                                   RelaySender send_relayed, const std::function<void()>& handle_link_change)
     : environment_(environment), client_(client), send_relayed_(std::move(send_relayed)) {
   for (std::size_t index = 0; index <= kProbeSubflow; ++index) {
-    EncryptedShardOptions options{.subflow_index = index};
+    EncryptedLinkSetOptions options{.subflow_index = index};
     if (index < kProbeSubflow) {
       options.handle_foreign_datagram = [this, index](SourceAddress source, ByteView datagram) {
         get_subflow(index + 1).handle_datagrams(source, datagram, datagram.size());
@@ -123,42 +123,42 @@ MultipathShard::MultipathShard(const ShardEnvironment& environment, ShardClient&
     subflows_.push_back(std::make_unique<Subflow>(*this, std::move(options)));
     LinkContext& context = get_subflow(index).get_context();
     context.handle_link_change = handle_link_change;
-    context.handle_capacity_change = std::bind_front(&MultipathShard::notify_bundle_ready, this);
+    context.handle_capacity_change = std::bind_front(&MultipathLinkSet::notify_bundle_ready, this);
   }
 }
 
-MultipathShard::~MultipathShard() = default;
+MultipathLinkSet::~MultipathLinkSet() = default;
 
-EncryptedShard& MultipathShard::get_subflow(std::size_t index) const { return subflows_[index]->links; }
+EncryptedLinkSet& MultipathLinkSet::get_subflow(std::size_t index) const { return subflows_[index]->links; }
 
-void MultipathShard::handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) {
+void MultipathLinkSet::handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) {
   get_subflow(kPrimarySubflow).handle_datagrams(source, batch, datagram_size);
 }
 
-void MultipathShard::set_windows(SharedWindows windows) {
+void MultipathLinkSet::set_windows(SharedWindows windows) {
   get_subflow(kPrimarySubflow).set_windows(std::move(windows));
 }
 
-void MultipathShard::request_contact(NodeId peer, MonotonicTime end_time) {
+void MultipathLinkSet::request_contact(NodeId peer, MonotonicTime end_time) {
   get_subflow(kPrimarySubflow).request_contact(peer, end_time);
 }
 
-void MultipathShard::maintain_contact(NodeId peer) { get_subflow(kPrimarySubflow).maintain_contact(peer); }
+void MultipathLinkSet::maintain_contact(NodeId peer) { get_subflow(kPrimarySubflow).maintain_contact(peer); }
 
-void MultipathShard::notify_bundle_ready(NodeId peer) {
+void MultipathLinkSet::notify_bundle_ready(NodeId peer) {
   for (std::size_t index = 0; index < kDataSubflowCount; ++index)
     get_subflow(index).notify_bundle_ready(peer);
 }
 
-void MultipathShard::send_control_message(NodeId peer, Bytes message, Duration maximum_delay) {
+void MultipathLinkSet::send_control_message(NodeId peer, Bytes message, Duration maximum_delay) {
   get_subflow(kPrimarySubflow).send_control_message(peer, std::move(message), maximum_delay);
 }
 
-void MultipathShard::set_beacon_payload(NodeId peer, Bytes payload) {
+void MultipathLinkSet::set_beacon_payload(NodeId peer, Bytes payload) {
   get_subflow(kPrimarySubflow).set_beacon_payload(peer, std::move(payload));
 }
 
-LinkStatus MultipathShard::get_status(NodeId peer) const {
+LinkStatus MultipathLinkSet::get_status(NodeId peer) const {
   LinkStatus total = get_subflow(kPrimarySubflow).get_status(peer);
   const BitRate primary_rate = std::exchange(total.send_rate, {});
   for (std::size_t index = 0; index <= kProbeSubflow; ++index) {
@@ -187,13 +187,13 @@ LinkStatus MultipathShard::get_status(NodeId peer) const {
   return total;
 }
 
-std::vector<LinkStatus> MultipathShard::list_statuses() const {
+std::vector<LinkStatus> MultipathLinkSet::list_statuses() const {
   std::vector<LinkStatus> statuses = get_subflow(kPrimarySubflow).list_statuses();
   for (LinkStatus& status : statuses) status = get_status(status.peer);
   return statuses;
 }
 
-RejectedPacketCounts MultipathShard::get_rejected_packet_counts() const {
+RejectedPacketCounts MultipathLinkSet::get_rejected_packet_counts() const {
   RejectedPacketCounts counts;
   for (const std::unique_ptr<Subflow>& subflow : subflows_)
     counts += subflow->links.get_rejected_packet_counts();
@@ -201,7 +201,7 @@ RejectedPacketCounts MultipathShard::get_rejected_packet_counts() const {
 }
 
 // Bundles go to the subflows that have a share. If none has, they are manifests or the end of a file.
-bool MultipathShard::may_take_bundle(NodeId peer, std::size_t index) const {
+bool MultipathLinkSet::may_take_bundle(NodeId peer, std::size_t index) const {
   const auto has_share = [&](std::size_t other_index) {
     const PeerLink* link = get_subflow(other_index).find_link(peer);
     return link != nullptr && link->has_send_share() && (other_index == kPrimarySubflow || link->is_heard());
@@ -218,13 +218,13 @@ bool MultipathShard::may_take_bundle(NodeId peer, std::size_t index) const {
   return true;
 }
 
-void MultipathShard::close_secondary_subflows(NodeId peer) {
+void MultipathLinkSet::close_secondary_subflows(NodeId peer) {
   for (std::size_t index = kPrimarySubflow + 1; index <= kProbeSubflow; ++index) {
     if (PeerLink* link = get_subflow(index).find_link(peer)) link->disconnect();
   }
 }
 
-void MultipathShard::record_relayed_bundle(const LinkStatus& link, std::size_t size_bytes, bool is_sent) {
+void MultipathLinkSet::record_relayed_bundle(const LinkStatus& link, std::size_t size_bytes, bool is_sent) {
   const auto direction = is_sent == is_station_ ? &RelayedBytes::uplink : &RelayedBytes::downlink;
   relayed_totals_[link.peer].*direction += size_bytes;
   if (!is_station_) return;

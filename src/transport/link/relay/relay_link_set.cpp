@@ -1,4 +1,4 @@
-#include "transport/link/relay/relay_shard.h"
+#include "transport/link/relay/relay_link_set.h"
 
 #include "transport/link/relay/crosslink_monitor.h"
 #include "transport/link/relay/message_forwarder.h"
@@ -18,19 +18,19 @@ constexpr Duration kSharingUpdateInterval = 15ms;
 constexpr Duration kRelayReportInterval = 250ms;
 
 // It is the client of its crosslinks.
-class ForwardingShard final : public RelayShard, ShardClient, NeighborLinks {
+class ForwardingLinkSet final : public RelayLinkSet, LinkSetClient, NeighborLinks {
  public:
-  ForwardingShard(const ShardEnvironment& environment, ShardClient& client)
+  ForwardingLinkSet(const LinkSetEnvironment& environment, LinkSetClient& client)
       : environment_(environment),
         client_(client),
-        stations_(environment, client, std::bind_front(&ForwardingShard::send_own_datagrams, this),
+        stations_(environment, client, std::bind_front(&ForwardingLinkSet::send_own_datagrams, this),
                   [this] { schedule_update(); }),
         neighbors_(
             environment, *this,
             {.has_crosslinks = true,
-             .handle_foreign_datagram = std::bind_front(&ForwardingShard::handle_station_datagram, this)}) {
+             .handle_foreign_datagram = std::bind_front(&ForwardingLinkSet::handle_station_datagram, this)}) {
     neighbors_.get_context().handle_relayed_segment =
-        std::bind_front(&ForwardingShard::handle_relayed_segment, this);
+        std::bind_front(&ForwardingLinkSet::handle_relayed_segment, this);
     schedule_update();
   }
 
@@ -234,17 +234,17 @@ class ForwardingShard final : public RelayShard, ShardClient, NeighborLinks {
     const PassGrants grants = own_circuits_.apply_shares();
     if (std::exchange(grants_, grants) != grants) client_.handle_pass_grants(grants);
     send_due_report();
-    const bool is_busy = circuits_.has_claims() || own_circuits_.has_contacts();
-    update_timer_.arm_after(circuits_.has_ending_claims() || (circuits_.has_claims() && !passes.empty())
+    const bool is_busy = circuits_.has_bids() || own_circuits_.has_contacts();
+    update_timer_.arm_after(circuits_.has_ending_bids() || (circuits_.has_bids() && !passes.empty())
                                 ? kSharingUpdateInterval
                             : is_busy ? kBusyUpdateInterval
                                       : kIdleUpdateInterval);
   }
 
-  const ShardEnvironment environment_;
-  ShardClient& client_;
-  MultipathShard stations_;
-  EncryptedShard neighbors_;
+  const LinkSetEnvironment environment_;
+  LinkSetClient& client_;
+  MultipathLinkSet stations_;
+  EncryptedLinkSet neighbors_;
   DatagramBatch downlink_batch_{environment_.socket};  // Of other sources.
   RouteTable routes_{environment_.self};
   // By each neighbor in contact. Empty until the first list is sent.
@@ -263,8 +263,9 @@ class ForwardingShard final : public RelayShard, ShardClient, NeighborLinks {
 
 }  // namespace
 
-std::unique_ptr<RelayShard> create_relay_shard(const ShardEnvironment& environment, ShardClient& client) {
-  return std::make_unique<ForwardingShard>(environment, client);
+std::unique_ptr<RelayLinkSet> create_relay_link_set(const LinkSetEnvironment& environment,
+                                                    LinkSetClient& client) {
+  return std::make_unique<ForwardingLinkSet>(environment, client);
 }
 
 }  // namespace obt

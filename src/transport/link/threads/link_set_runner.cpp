@@ -1,4 +1,4 @@
-#include "transport/link/threads/shard_runner.h"
+#include "transport/link/threads/link_set_runner.h"
 
 #include "transport/link/relay_report.h"
 #include "transport/link/session/datagram_batch.h"
@@ -20,37 +20,38 @@ bool is_introduction(ByteView datagram) {
 
 }  // namespace
 
-ShardRunner::ShardRunner(const LinkEnvironment& environment, std::size_t thread_index, EngineHandle& engine)
+LinkSetRunner::LinkSetRunner(const LinkEnvironment& environment, std::size_t thread_index,
+                             EngineHandle& engine)
     : engine_(engine),
       gate_(environment.link_threads.get_devices(thread_index), environment.self, engine.is_inhibited),
       loop_(environment.link_threads.get_devices(thread_index).loop),
       events_(loop_, std::bind_front(&LinkThreads::post_to_engine, &environment.link_threads)),
-      shard_(create_link_shard({{environment.link_threads.get_devices(thread_index).cluster, loop_, gate_,
-                                 environment.link_threads.get_devices(thread_index).streams},
-                                environment.self,
-                                environment.boot_id,
-                                environment.keys,
-                                environment.random,
-                                environment.problems,
-                                thread_index,
-                                environment.link_threads.get_thread_count()},
-                               *this)) {}
+      link_set_(create_link_set({{environment.link_threads.get_devices(thread_index).cluster, loop_, gate_,
+                                  environment.link_threads.get_devices(thread_index).streams},
+                                 environment.self,
+                                 environment.boot_id,
+                                 environment.keys,
+                                 environment.random,
+                                 environment.problems,
+                                 thread_index,
+                                 environment.link_threads.get_thread_count()},
+                                *this)) {}
 
-void ShardRunner::handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) {
+void LinkSetRunner::handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) {
   if (is_engine_overloaded(batch)) return;
   if (datagram_size == 0 || !is_introduction(batch)) {
-    shard_->handle_datagrams(source, batch, datagram_size);
+    link_set_->handle_datagrams(source, batch, datagram_size);
   } else {
     visit_datagrams(batch, datagram_size, [&](ByteView datagram) {
       is_introduction(datagram) ? pass_introduction(datagram)
-                                : shard_->handle_datagrams(source, datagram, datagram.size());
+                                : link_set_->handle_datagrams(source, datagram, datagram.size());
     });
   }
   const std::lock_guard lock(status_mutex_);
-  rejected_packets_ = shard_->get_rejected_packet_counts();
+  rejected_packets_ = link_set_->get_rejected_packet_counts();
 }
 
-void ShardRunner::pass_introduction(ByteView datagram) {
+void LinkSetRunner::pass_introduction(ByteView datagram) {
   if (introduction_time_ > loop_.get_time() + kIntroductionBurstDuration) return;
   introduction_time_ = std::max(introduction_time_, loop_.get_time()) + kIntroductionInterval;
   deliver_data(datagram.size(),
@@ -60,48 +61,48 @@ void ShardRunner::pass_introduction(ByteView datagram) {
 }
 
 // The peer repeats a packet that is dropped here. Reports get a further allowance, which keeps contacts open.
-bool ShardRunner::is_engine_overloaded(ByteView datagram) const {
+bool LinkSetRunner::is_engine_overloaded(ByteView datagram) const {
   const std::uint64_t undelivered_bytes = engine_.undelivered_bytes;
   if (undelivered_bytes < kMaximumUndeliveredBytes) return false;
   const std::optional<ShortHeader> header = parse_short_header(datagram);
   return (header && header->kind != PacketKind::kFrames) || undelivered_bytes >= 2 * kMaximumUndeliveredBytes;
 }
 
-bool ShardRunner::is_overloaded() const { return engine_.undelivered_bytes >= kMaximumUndeliveredBytes; }
+bool LinkSetRunner::is_overloaded() const { return engine_.undelivered_bytes >= kMaximumUndeliveredBytes; }
 
-void ShardRunner::set_windows(const SharedWindows& windows) {
+void LinkSetRunner::set_windows(const SharedWindows& windows) {
   gate_.set_windows(windows);
-  shard_->set_windows(windows);
+  link_set_->set_windows(windows);
 }
 
-void ShardRunner::set_crosslink_windows(const SharedWindows& windows) {
+void LinkSetRunner::set_crosslink_windows(const SharedWindows& windows) {
   gate_.set_crosslink_windows(windows);
-  if (relay_shard_ != nullptr) relay_shard_->set_crosslink_windows(windows);
+  if (relay_link_set_ != nullptr) relay_link_set_->set_crosslink_windows(windows);
 }
 
-void ShardRunner::set_pass_demand(const PassDemand& demand) {
-  if (relay_shard_ != nullptr) relay_shard_->set_pass_demand(demand);
+void LinkSetRunner::set_pass_demand(const PassDemand& demand) {
+  if (relay_link_set_ != nullptr) relay_link_set_->set_pass_demand(demand);
 }
 
-void ShardRunner::queue_bundle(NodeId peer, std::uint64_t contact_number, QueuedBundle bundle) {
-  if (shard_->get_status(peer).contact_number != contact_number) return;
+void LinkSetRunner::queue_bundle(NodeId peer, std::uint64_t contact_number, QueuedBundle bundle) {
+  if (link_set_->get_status(peer).contact_number != contact_number) return;
   queues_.at(peer).add_bundle(std::move(bundle));
-  shard_->notify_bundle_ready(peer);
+  link_set_->notify_bundle_ready(peer);
 }
 
-void ShardRunner::send_control_message(NodeId peer, std::uint64_t contact_number, Bytes message,
-                                       Duration maximum_delay) {
-  if (shard_->get_status(peer).contact_number == contact_number)
-    shard_->send_control_message(peer, std::move(message), maximum_delay);
+void LinkSetRunner::send_control_message(NodeId peer, std::uint64_t contact_number, Bytes message,
+                                         Duration maximum_delay) {
+  if (link_set_->get_status(peer).contact_number == contact_number)
+    link_set_->send_control_message(peer, std::move(message), maximum_delay);
 }
 
-LinkStatus ShardRunner::get_status(NodeId peer) const {
+LinkStatus LinkSetRunner::get_status(NodeId peer) const {
   const std::lock_guard lock(status_mutex_);
   const auto status = statuses_.find(peer);
   return status == statuses_.end() ? LinkStatus{.peer = peer} : status->second;
 }
 
-std::vector<LinkStatus> ShardRunner::list_statuses() const {
+std::vector<LinkStatus> LinkSetRunner::list_statuses() const {
   const std::lock_guard lock(status_mutex_);
   std::vector<LinkStatus> statuses;
   statuses.reserve(statuses_.size());
@@ -109,13 +110,13 @@ std::vector<LinkStatus> ShardRunner::list_statuses() const {
   return statuses;
 }
 
-RejectedPacketCounts ShardRunner::get_rejected_packet_counts() const {
+RejectedPacketCounts LinkSetRunner::get_rejected_packet_counts() const {
   const std::lock_guard lock(status_mutex_);
   return rejected_packets_;
 }
 
-void ShardRunner::handle_status_change(NodeId peer) {
-  const LinkStatus status = shard_->get_status(peer);
+void LinkSetRunner::handle_status_change(NodeId peer) {
+  const LinkStatus status = link_set_->get_status(peer);
   const std::lock_guard lock(status_mutex_);
   const LinkStatus previous = std::exchange(statuses_[peer], status);
   if (previous.unknown_key_count != status.unknown_key_count)
@@ -125,7 +126,7 @@ void ShardRunner::handle_status_change(NodeId peer) {
       [this, peer, mismatch = status.mismatch] { engine_.client.handle_mismatch(peer, mismatch); });
 }
 
-void ShardRunner::handle_contact_state(NodeId peer, ContactState state) {
+void LinkSetRunner::handle_contact_state(NodeId peer, ContactState state) {
   if (state == ContactState::kClosed) {
     queues_.erase(peer);
   } else {
@@ -134,28 +135,28 @@ void ShardRunner::handle_contact_state(NodeId peer, ContactState state) {
     });
   }
   events_.add_callback(
-      [this, status = shard_->get_status(peer)] { engine_.supplier.handle_contact_state(status); });
+      [this, status = link_set_->get_status(peer)] { engine_.supplier.handle_contact_state(status); });
 }
 
-std::optional<OutboundBundle> ShardRunner::take_bundle(NodeId peer) {
-  return queues_.at(peer).take_bundle(shard_->get_status(peer).send_rate);
+std::optional<OutboundBundle> LinkSetRunner::take_bundle(NodeId peer) {
+  return queues_.at(peer).take_bundle(link_set_->get_status(peer).send_rate);
 }
 
-void ShardRunner::handle_bundle_outcome(NodeId peer, std::uint64_t token, BundleOutcome outcome) {
+void LinkSetRunner::handle_bundle_outcome(NodeId peer, std::uint64_t token, BundleOutcome outcome) {
   events_.add_callback([=, this] { engine_.supplier.handle_bundle_outcome(peer, token, outcome); },
                        outcome == BundleOutcome::kDelivered ? kDeliveredOutcomeDelay : 0s);
 }
 
-void ShardRunner::handle_partial_delivery(NodeId peer, std::uint64_t token, const IntervalSet& ranges) {
+void LinkSetRunner::handle_partial_delivery(NodeId peer, std::uint64_t token, const IntervalSet& ranges) {
   events_.add_callback([=, this] { engine_.client.handle_partial_delivery(peer, token, ranges); });
 }
 
-void ShardRunner::handle_blind_loss(NodeId peer, std::uint64_t end_token) {
+void LinkSetRunner::handle_blind_loss(NodeId peer, std::uint64_t end_token) {
   events_.add_callback([=, this] { engine_.client.handle_blind_loss(peer, end_token); });
 }
 
 template <typename Callback>
-void ShardRunner::deliver_data(std::size_t size_bytes, Callback callback) {
+void LinkSetRunner::deliver_data(std::size_t size_bytes, Callback callback) {
   engine_.undelivered_bytes += size_bytes;
   events_.add_callback([this, size_bytes, callback = std::move(callback)] {
     callback();
@@ -163,41 +164,41 @@ void ShardRunner::deliver_data(std::size_t size_bytes, Callback callback) {
   });
 }
 
-void ShardRunner::handle_bundle(NodeId peer, const Buffer& bundle) {
+void LinkSetRunner::handle_bundle(NodeId peer, const Buffer& bundle) {
   deliver_data(bundle.size(), [=, this] { engine_.client.handle_bundle(peer, bundle); });
 }
 
-void ShardRunner::handle_partial_bundle(NodeId peer, const PartialBundle& bundle) {
+void LinkSetRunner::handle_partial_bundle(NodeId peer, const PartialBundle& bundle) {
   deliver_data(bundle.bytes.size(), [=, this] { engine_.client.handle_partial_bundle(peer, bundle); });
 }
 
-void ShardRunner::handle_control_message(NodeId peer, ByteView message) {
+void LinkSetRunner::handle_control_message(NodeId peer, ByteView message) {
   deliver_data(message.size(), [this, peer, copy = Bytes(message.begin(), message.end())] {
     engine_.client.handle_control_message(peer, copy);
   });
 }
 
-void ShardRunner::handle_beacon_payload(NodeId peer, ByteView payload) {
+void LinkSetRunner::handle_beacon_payload(NodeId peer, ByteView payload) {
   deliver_data(payload.size(), [this, peer, copy = Bytes(payload.begin(), payload.end())] {
     engine_.client.handle_beacon_payload(peer, copy);
   });
 }
 
-void ShardRunner::handle_pass_grants(const PassGrants& grants) {
+void LinkSetRunner::handle_pass_grants(const PassGrants& grants) {
   events_.add_callback([this, grants] { engine_.client.handle_pass_grants(grants); });
 }
 
-void ShardRunner::handle_relay_report(const RelayReport& report) {
+void LinkSetRunner::handle_relay_report(const RelayReport& report) {
   events_.add_callback([this, report] { engine_.client.handle_relay_report(report); });
 }
 
-void ShardRunner::handle_neighbor(const Neighbor& neighbor) {
+void LinkSetRunner::handle_neighbor(const Neighbor& neighbor) {
   deliver_data(neighbor.announcement.size(), [this, neighbor] {
     if (NeighborClient* client = engine_.client.get_neighbor_client()) client->handle_neighbor(neighbor);
   });
 }
 
-void ShardRunner::handle_neighbor_message(const std::vector<NodeId>& return_hops, const Buffer& message) {
+void LinkSetRunner::handle_neighbor_message(const std::vector<NodeId>& return_hops, const Buffer& message) {
   deliver_data(message.size(), [=, this] {
     if (NeighborClient* client = engine_.client.get_neighbor_client())
       client->handle_neighbor_message(return_hops, message);
@@ -205,7 +206,7 @@ void ShardRunner::handle_neighbor_message(const std::vector<NodeId>& return_hops
 }
 
 // Returns the answer to the previous call.
-bool ShardRunner::has_transfers() const {
+bool LinkSetRunner::has_transfers() const {
   events_.add_callback([this] { engine_.has_transfers = engine_.client.has_transfers(); });
   return engine_.has_transfers;
 }

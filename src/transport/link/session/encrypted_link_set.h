@@ -8,17 +8,17 @@
 
 namespace obt {
 
-// Several shards of one thread can share a socket. Each passes on the datagrams that are not its own.
-struct EncryptedShardOptions {
+// Several link sets of one thread can share a socket. Each passes on the datagrams that are not its own.
+struct EncryptedLinkSetOptions {
   bool has_crosslinks = false;  // It then has no other links.
   std::size_t subflow_index = 0;
   std::function<void(SourceAddress source, ByteView datagram)> handle_foreign_datagram;
 };
 
-class EncryptedShard final : public LinkShard {
+class EncryptedLinkSet final : public LinkSet {
  public:
-  EncryptedShard(const ShardEnvironment& environment, ShardClient& client,
-                 EncryptedShardOptions options = {});
+  EncryptedLinkSet(const LinkSetEnvironment& environment, LinkSetClient& client,
+                   EncryptedLinkSetOptions options = {});
 
   void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) override;
   void set_windows(SharedWindows windows) override;
@@ -31,7 +31,7 @@ class EncryptedShard final : public LinkShard {
   std::vector<LinkStatus> list_statuses() const override;
   RejectedPacketCounts get_rejected_packet_counts() const override { return context_.rejected_packets; }
 
-  // Returns null for this node, for one that is not in the cluster, and for another shard's peer.
+  // Returns null for this node, for one that is not in the cluster, and for another link set's peer.
   PeerLink* find_or_create_link(NodeId peer);
   PeerLink* find_link(NodeId peer);
   const std::unordered_map<NodeId, PeerLink>& get_links() const { return links_; }
@@ -50,9 +50,9 @@ class EncryptedShard final : public LinkShard {
   void poll_links_near_window(WallTime time);
   void scan_windows();
 
-  EncryptedShardOptions options_;
+  EncryptedLinkSetOptions options_;
   LinkContext context_;
-  const ShardEnvironment& environment_;
+  const LinkSetEnvironment& environment_;
   std::unordered_map<NodeId, PeerLink> links_;
   std::uint64_t key_generation_;
   Timer window_timer_;
