@@ -175,9 +175,10 @@ TEST_P(SimulatedDegradationTest, ArchiveOutageCausesNoResendAroundAnUnconfigured
   scenario.duration = kRunDuration;
   scenario.events = {{3s, EventAction::kKill, kArchive, 20s}};
   // With seed 5, a signal that the station has posted during the outage arrives after newer ones.
-  const auto [first_seed, last_seed] = get_seed_range(5);
-  for (scenario.seed = first_seed; scenario.seed <= last_seed; ++scenario.seed)
-    EXPECT_EQ(expect_all_visible().downlink.repair_bytes, 0) << "seed=" << scenario.seed;
+  for (const auto& [first_seed, last_seed] : std::set{get_seed_range(1), get_seed_range(5)}) {
+    for (scenario.seed = first_seed; scenario.seed <= last_seed; ++scenario.seed)
+      EXPECT_EQ(expect_all_visible().downlink.repair_bytes, 0) << "seed=" << scenario.seed;
+  }
 }
 
 TEST_P(SimulatedDegradationTest, IdleLinkResendsNothingAroundAnUnconfiguredThinBackhaul) {
