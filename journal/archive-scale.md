@@ -175,4 +175,4 @@ The first run (seed 11101, 1,533 submissions) lost, damaged and reordered nothin
 - **A gap in the wrong position.** After a satellite's restart, an abandoned pull used its sequence number before an earlier pull. Pulls now rank by ticket.
 - **The checker predated the partition.** A gateway omits a satellite's finished pulls while their owner is down, and says so in `warning`. The checker now accepts that, except in its last poll.
 
-The check is repeated on the release's code, with the archive id on every gateway. One machine cannot answer that either.
+The second run (seed 11201, 938e5f60) had the archive id everywhere, and the release's code. With 27 power losses, which restarted 105 nodes, and 2,719 submissions, it had no violation.
