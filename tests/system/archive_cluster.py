@@ -152,6 +152,19 @@ class ArchiveCluster:
     def publish_file(self, name, stream="s"):
         return self.wait_for_file(self.submit_file(name, stream))
 
+    def wait_for_releases(self):
+        """Afterwards no ground node has a copy of a visible file, from which it could publish that again."""
+
+        def list_ids(node, *arguments):
+            return {status["id"] for status in self.run_json(node, "status", *arguments)["transfers"]}
+
+        visible_ids = list_ids("archive-1", "--state", "visible")
+        wait_until(lambda: not visible_ids & list_ids("gs-01"))
+        self.run_command("gs-01", "inhibit", "--cancel")  # It returns after a commit of the journal.
+        for node in self.processes:
+            if node.startswith("archive-"):
+                self.run_command(node, "events")  # Waits until the outcomes are durable.
+
     def list_files(self, *arguments, node="archive-1"):
         """Returns the names by sequence number."""
         return {file["sequence"]: file["name"] for file in self.run_json(node, "ls", *arguments)["files"]}

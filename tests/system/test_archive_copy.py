@@ -47,6 +47,7 @@ def test_restored_backup_has_no_pruned_file(cluster, tmp_path):
     cluster.run_command("archive-1", "prune", "--keep", 2)
     assert copy_archive(cluster, tmp_path / "backup")["removed_count"] == 1
     cluster.publish_file("d")
+    cluster.wait_for_releases()
     cluster.kill_nodes("archive-1")
 
     store = f"s3://{BUCKET}/fleet" if cluster.minio else cluster.store

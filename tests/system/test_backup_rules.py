@@ -205,6 +205,7 @@ def test_abandoned_missing_file_is_no_error(cluster, backup, tmp_path):
     cluster.publish_file("a")
     copy_archive(cluster, backup)
     lost = cluster.publish_file("b")
+    cluster.wait_for_releases()
     cluster.kill_nodes("archive-1")
     shutil.rmtree(cluster.store)
     copy_archive(cluster, cluster.store, "--from", backup)

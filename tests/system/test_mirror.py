@@ -287,6 +287,7 @@ def lose_unmirrored_push(cluster):
     cluster.run_tool("archive", "detach")
     lost_file = cluster.publish_file("second")
     wait_for_state_on_gateways(cluster, lost_file, "visible")
+    cluster.wait_for_releases()
     cluster.kill_nodes(*GATEWAYS)
     successor = cluster.submit_file("third")
     wait_until(lambda: cluster.get_status(successor, "sat-01")["custody_bytes"] > 0)
@@ -358,6 +359,7 @@ def test_released_file_that_a_promoted_mirror_lacks_blocks_no_stream(cluster):
     cluster.run_tool("archive", "detach")
     lost_file = cluster.publish_file("second")
     wait_for_state_on_gateways(cluster, lost_file, "visible")
+    cluster.wait_for_releases()
     promote_with_kept_disks(cluster)
     assert cluster.publish_file("third")["sequence"] == 3
     wait_for_state_on_gateways(cluster, lost_file, "failed")

@@ -383,7 +383,9 @@ def test_restore_waits_for_the_first_push_after_a_rename(cluster):
 def publish_file_after_backup(cluster):
     cluster.publish_file("a")
     cluster.run_tool("archive", "copy", cluster.directory / "backup")
-    return wait_for_transfer(cluster, "sat-01", cluster.submit_file("b"))
+    push = wait_for_transfer(cluster, "sat-01", cluster.submit_file("b"))
+    cluster.wait_for_releases()
+    return push
 
 
 def restore_backup(cluster, lost_push, is_gateway_wiped=False):

@@ -25,6 +25,7 @@ def create_backup(cluster):
 
 
 def restore_backup(cluster, gateway):
+    cluster.wait_for_releases()
     if gateway != "running":
         (cluster.kill_nodes if gateway == "restarted" else cluster.wipe_node)("archive-1")
     cluster.store.rename(cluster.directory / "lost-store")
@@ -337,6 +338,7 @@ def test_store_with_only_objects_is_formatted_and_accepted(cluster):
 
 def test_accepted_empty_store_continues_the_streams(cluster):
     lost = cluster.publish_file("a")
+    cluster.wait_for_releases()
     cluster.wipe_node("archive-1")
     remove_path(cluster.store)
     cluster.format_store()
