@@ -119,6 +119,8 @@ repair the damage. The ciphertext of a damaged segment is discarded, so no keyst
 | Both checks | 0.70; 0.79; 0.74 | 0.24; 0.33; 0.15 |
 | **One** | 0.68; 0.74; 0.70 | 0.22; 0.28; 0.11 |
 
+In the whole process, `encryption_cost.py` then showed −0.11 to 0.07 s/GB for pushes of a checkpoint, −0.06 to 0.67 for its pulls, and 0.28 to 0.51 for random bytes (three, three and two runs). **So the target is still missed.**
+
 The remainder is two passes of the cipher and one CRC. The fused loop would still hide the CRCs, but only on processors with VAES and no AVX-512, and was not built.
 
 ## Nonces

@@ -67,6 +67,9 @@ Samples of `/proc/PID/task/*/stack` showed the cause. On ext4, a buffered write 
 
 On a busy machine, with 1.2 GB, it was faster in all seven alternating pairs: from 0.57 to 0.69 GB/s to 0.68 to 0.74 without a base, and from 0.42 to 0.50 to 0.46 to 0.54 with one.
 
+The idle Zen 3 did not confirm that gain. In three runs it had 0.77 to 1.08 GB/s without a base (0.44 to 0.52 of the disk's write rate), and 0.51 to 0.70 with one (0.28 to 0.34), within the ranges of another idle machine before the change.
+Those were not alternating runs, and the disk's own rate varied from 1.5 to 2.4 GB/s. The jobs now wait for the device, at about 0.6 of the replay's rate. The payload's syncs and buffers in small pages are untested candidates for the rest.
+
 Letting only six jobs decode at once, so that the first writes start sooner, gave 0.61 to 1.08 GB/s against 0.86 to 1.04, and on S3 0.71 to 0.88 against 0.76 to 0.90. It was dropped.
 
 ## S3
@@ -105,6 +108,17 @@ With `obt lab link` holding the rate at 1,200 Mbit/s, one run each on a busy mac
 |---|---|---|
 | Directory | 0.05; 0.07 | 0.03; 0.85 |
 | MinIO | Under 0.01; the same | 0.08; 0.03 |
+
+With encrypted payloads, `publication_delay.py` on an idle Zen 3 gave this, in one run each, at 1,044 to 1,100 Mbit/s of payload:
+
+| A base; its delta | 1 GB | 12 GB |
+|---|---|---|
+| Directory | 0.09; 0.19 | 1.13; 0.15 |
+| MinIO | 0.01; **1.87** | 0.62; **12.34** |
+
+**The delay of a delta on MinIO grew with its size.** On a busy machine, 1 GB had 1.88 and 2.21 s. A trace of the second of those shows that the gateway uploaded only the base, and copied it after the last part, as it does when it counts
+as behind. Why it counted as behind is not established: the first checkpoint's saturation lasts 5 s, which covers the pause between the pushes of 1 GB but not of 12 GB. Both runs of 12 GB logged `disk_unwritable`, on a disk of 74 GB that they nearly filled, and a
+spilled payload also selects the copy. On a disk that compilers shared, a directory's 8 GB had 0.20 and 7.8 s, and 3 GB 0.09 and 0.18 s with that disk 60 to 80% busy.
 
 40 GB was not run.
 
