@@ -1,11 +1,11 @@
 # Sweeps of simulator seeds
 
-The target for 0.5.0 is 100,000 fresh seeds in which each kind of failure is traced. On its code 80,000 ran, of which 9 failed, and each is traced.
+The target for 0.5.0 is 100,000 fresh seeds in which each kind of failure is traced. On its code 89,700 ran, of which 12 failed, and one is only partly traced, and 1 not at all.
 Nearly every failure was a new kind, so expect another sweep to find kinds that are not listed here.
 
 ## Open now
 
-None of these loses a file. Each failed 1 seed of a sweep. Each has a minimized history in [open-histories/](open-histories/), but no test,
+None of these loses a file beyond the four limits. Each failed 1 to 3 seeds of a sweep. Each has a minimized history in [open-histories/](open-histories/), but no test,
 because any change of timing can hide it. Replay one with `--seeds 1..100`.
 
 | First violation | History, and its seed | Cause |
@@ -14,6 +14,7 @@ because any change of timing can hide it. Replay one with `--seeds 1..100`.
 | The same | `delivered_pull_is_refused_after_three_restores`, 200006550 | **Product.** The same kind. One gateway is rolled back and one is wiped. The third knows the outcome, but is paused while the others refuse the pull. |
 | The same | `former_owner_keeps_refusal`, 117000000 with `--faults store_unmount,damaged_record` | **Product.** A gateway refuses a pull whose ticket is lost, and unloads its node. The owner later logs that it was delivered. The first gateway's catalog keeps the refusal; `FleetReader::merge_lookups` prefers the owner's answer. |
 | `lists the false problem gateway_slow (... its congested link ...)` | `shared_backhaul_causes_handover`, 124007339 | **Product.** Without any fault, two gateways send pulls over one station's backhaul with the compact protocol. One gets a fifth of the other's rate, and hands its nodes over for 60 s. Why their shares differ was not traced. |
+| `still lists push ... as active`, and `exists with other content` | `second_restore_blocks_stream`, 200058229 | **Product, partly traced.** The store is restored, and its gateway and the satellite are wiped, so a new push gets sequence 1 again. A second restore returns a snapshot that the first had discarded, with the older file at that number. The newer file is lost with the store, and `CheckpointRestorer` cannot write it back. The next push waits for it forever, also after `obt abandon` of that predecessor. The code that keeps it waiting was not found. |
 | `its stream has N bytes in the inbox, which exceeds prefetch_bytes` | `restart_exceeds_prefetch_limit`, 200010829 | **Product.** A pull receives data while its predecessor has no size, here because that shard is not yet put. The satellite restarts, which restores the reservation but not `is_within_prefetch`. When the predecessor gets its size, `PullReserver::set_full_streams` takes the pull for one that it has already displaced, and does not cancel the reservation. Both files appear. |
 | `still lists pull ... as queued (waiting for a contact)` | `restart_hides_prefetch_wait`, 200016345 | **Product.** The same cause, with a partial payload. The pull rightly waits at the limit, but its reservation hides that reason, so the simulated user deletes nothing. With `deletes_pulled_files=true` it appears. |
 | `gives the false reason out_of_order` | `pull_is_refused_after_short_first_contact`, 200020810 | **Product.** A new orbital disk completes a pull in a short first contact, but does not learn of the lost disk's pending pull on another stream. It accepts a pull on that stream and restarts, so `Inbox::confirm_position` refuses it. `silence` covers only a pull that precedes the first contact. |
@@ -21,7 +22,7 @@ because any change of timing can hide it. Replay one with `--seeds 1..100`.
 | `lists the false problem stream_awaits_manifests` | `abandonment_without_manifest`, 200012667 | **Checker.** A push is abandoned on the ground before its manifest and its predecessor's have arrived. The gateway cannot name that predecessor, so the stream does await manifests, until the next pass. The checker allows this problem only after a disk loss. |
 | `has sha256=..., but its source has ...` | `unanswered_request_with_clock_ahead`, 200007637 | **Checker.** Both files are right. A gateway whose clock is 59 s ahead logs a data set's request and crashes before its reply. The shard is replaced, and the retry is a second transfer. `select_expected_digest` dates the first by its id or its first trace event, and both follow the replacement. |
 | `signalled custody of ..., which it does not hold durably` | `local_copy_precedes_power_loss`, 2700000810 | **Checker.** A station copies ranges between two pulls of one payload, and loses power 4 ms before the `stored` event. It recovers them, and the audit of its disk finds them intact. `CopyTracker` allows recovered ranges only after a `sent` or `stored` event. **With `which a power loss at that moment destroys` beside it, the message is a real fault.** |
-| The same | `neighbor_range_precedes_power_loss`, 2700003318, partly minimized | **Checker.** The same cause. A satellite loses power 1 ms before the `stored` event of a range from a neighbor, which has no `sent` event either. |
+| The same | `neighbor_range_precedes_power_loss`, 2700003318, partly minimized; also 2700005074, not minimized | **Checker.** The same cause. A satellite loses power just before the `stored` event of a range from a neighbor, which has no `sent` event either. |
 | `released its copy of a transfer that is neither visible nor abandoned` | `unmirrored_push_loses_every_copy`, 1115002804 | **Checker.** A promoted mirror lacks a push, its spilled ranges were in the primary, and its satellite loses its disk. It is `failed` as missing, within `destroyed_copies`. The checker treats it as never published. **The same message is a real loss if the release preceded the promotion**, as in 119002428 below. |
 | `became visible before row N was visible or abandoned`, of a pull | `forgotten_pull_returns_with_disk`, 120001395 | **Checker.** A pull is lost with its disk, and its stream continues. The store and the gateway forget the later pull, and the first disk returns. That is `forgotten_fact`. |
 | The same, of a push | `forgotten_abandonment`, 123003350 | **Checker.** A push is abandoned, and its successor appears. The records expire, the gateway is wiped and the satellite is rolled back, so both are published again, in order. That is `forgotten_fact`. |
@@ -80,10 +81,10 @@ These two have a test that is expected to fail:
 | 7974773b | From 126,000,000 | 10,000 | 0 |
 | Near 45b1f1cb | From 1,127,000,000, with checkpoints | 3,000 | 0 |
 | 45b1f1cb | From 128,000,000 | 5,000 | 0 |
-| 8111d77e, the code of 0.5.0 | From 200,000,000 | 56,000 | 7 |
-| 8111d77e | From 1,200,000,000, with checkpoints | 12,000 | 0 |
-| 8111d77e | From 2,200,000,000, with crosslinks | 7,200 | 0 |
-| 8111d77e | From 2,700,000,000, with shared pulls | 4,800 | 2 |
+| 8111d77e, the code of 0.5.0 | From 200,000,000 | 63,000 | 9 |
+| 8111d77e | From 1,200,000,000, with checkpoints | 13,500 | 0 |
+| 8111d77e | From 2,200,000,000, with crosslinks | 8,100 | 0 |
+| 8111d77e | From 2,700,000,000, with shared pulls | 5,100 | 3 |
 
 ## Causes, since 3e707c28
 
