@@ -1,6 +1,6 @@
 # Sweeps of simulator seeds
 
-The target for 0.5.0 is 100,000 fresh seeds in which each kind of failure is traced. On its code 89,700 ran, of which 12 failed, and one is only partly traced, and 1 not at all.
+The target for 0.5.0 is 100,000 fresh seeds in which each kind of failure is traced. On its code 90,000 ran, of which 12 failed, and one is only partly traced.
 Nearly every failure was a new kind, so expect another sweep to find kinds that are not listed here.
 
 ## Open now
@@ -17,7 +17,7 @@ because any change of timing can hide it. Replay one with `--seeds 1..100`.
 | `still lists push ... as active`, and `exists with other content` | `second_restore_blocks_stream`, 200058229 | **Product, partly traced.** The store is restored, and its gateway and the satellite are wiped, so a new push gets sequence 1 again. A second restore returns a snapshot that the first had discarded, with the older file at that number. The newer file is lost with the store, and `CheckpointRestorer` cannot write it back. The next push waits for it forever, also after `obt abandon` of that predecessor. The code that keeps it waiting was not found. |
 | `its stream has N bytes in the inbox, which exceeds prefetch_bytes` | `restart_exceeds_prefetch_limit`, 200010829 | **Product.** A pull receives data while its predecessor has no size, here because that shard is not yet put. The satellite restarts, which restores the reservation but not `is_within_prefetch`. When the predecessor gets its size, `PullReserver::set_full_streams` takes the pull for one that it has already displaced, and does not cancel the reservation. Both files appear. |
 | `still lists pull ... as queued (waiting for a contact)` | `restart_hides_prefetch_wait`, 200016345 | **Product.** The same cause, with a partial payload. The pull rightly waits at the limit, but its reservation hides that reason, so the simulated user deletes nothing. With `deletes_pulled_files=true` it appears. |
-| `gives the false reason out_of_order` | `pull_is_refused_after_short_first_contact`, 200020810 | **Product.** A new orbital disk completes a pull in a short first contact, but does not learn of the lost disk's pending pull on another stream. It accepts a pull on that stream and restarts, so `Inbox::confirm_position` refuses it. `silence` covers only a pull that precedes the first contact. |
+| `gives the false reason out_of_order` | `pull_is_refused_after_short_first_contact`, 200020810; also 200061816, not minimized, whose pull is accepted during that contact | **Product.** A new orbital disk completes a pull in a short first contact, but does not learn of the lost disk's pending pull on another stream. It accepts a pull on that stream and restarts, so `Inbox::confirm_position` refuses it. `silence` covers only a pull that precedes the first contact. |
 | `gives the false reason store_unavailable` | `store_error_remains_behind_failed_push`, 200015552 | **Product.** A push fails to stage in an outage of the store. Its predecessor then loses a range whose two ground copies are damaged (`destroyed_copies`), so staging stops there. Only a staging result calls `block_staging`, which clears later errors, so the push shows the old error until the predecessor is abandoned. |
 | `lists the false problem stream_awaits_manifests` | `abandonment_without_manifest`, 200012667 | **Checker.** A push is abandoned on the ground before its manifest and its predecessor's have arrived. The gateway cannot name that predecessor, so the stream does await manifests, until the next pass. The checker allows this problem only after a disk loss. |
 | `has sha256=..., but its source has ...` | `unanswered_request_with_clock_ahead`, 200007637 | **Checker.** Both files are right. A gateway whose clock is 59 s ahead logs a data set's request and crashes before its reply. The shard is replaced, and the retry is a second transfer. `select_expected_digest` dates the first by its id or its first trace event, and both follow the replacement. |
@@ -84,7 +84,7 @@ These two have a test that is expected to fail:
 | 8111d77e, the code of 0.5.0 | From 200,000,000 | 63,000 | 9 |
 | 8111d77e | From 1,200,000,000, with checkpoints | 13,500 | 0 |
 | 8111d77e | From 2,200,000,000, with crosslinks | 8,100 | 0 |
-| 8111d77e | From 2,700,000,000, with shared pulls | 5,100 | 3 |
+| 8111d77e | From 2,700,000,000, with shared pulls | 5,400 | 3 |
 
 ## Causes, since 3e707c28
 
