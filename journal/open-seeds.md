@@ -1,6 +1,7 @@
 # Sweeps of simulator seeds
 
-The target for 0.5.0 is 100,000 fresh seeds in which each kind of failure is traced. On its code 95,000 ran, of which 12 failed, and one is only partly traced.
+The target for 0.5.0 is 100,000 fresh seeds in which each kind of failure is traced. On its code 100,000 ran, of which 13 failed. One is only partly traced, and one not at all:
+in 2200008628 a replaced mirror's first copy never ends, and `mirror_incomplete` stays listed. That history also damages a record of the primary.
 Nearly every failure was a new kind, so expect another sweep to find kinds that are not listed here.
 
 ## Open now
@@ -81,10 +82,10 @@ These two have a test that is expected to fail:
 | 7974773b | From 126,000,000 | 10,000 | 0 |
 | Near 45b1f1cb | From 1,127,000,000, with checkpoints | 3,000 | 0 |
 | 45b1f1cb | From 128,000,000 | 5,000 | 0 |
-| 8111d77e, the code of 0.5.0 | From 200,000,000 | 66,500 | 9 |
-| 8111d77e | From 1,200,000,000, with checkpoints | 14,250 | 0 |
-| 8111d77e | From 2,200,000,000, with crosslinks | 8,550 | 0 |
-| 8111d77e | From 2,700,000,000, with shared pulls | 5,700 | 3 |
+| 8111d77e, the code of 0.5.0 | From 200,000,000 | 70,000 | 9 |
+| 8111d77e | From 1,200,000,000, with checkpoints | 15,000 | 0 |
+| 8111d77e | From 2,200,000,000, with crosslinks | 9,000 | 1 |
+| 8111d77e | From 2,700,000,000, with shared pulls | 6,000 | 3 |
 
 ## Causes, since 3e707c28
 
