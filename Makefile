@@ -8,10 +8,11 @@ FUZZ_SECONDS ?= 20
 SCENARIOS ?= steady two_stations
 RUNS ?= 1
 
+export OBT_CACHE_DIRECTORY ?= .cache
 # Programs that Debian 12 lacks come from conda-forge.
-TOOLS := .cache/tools
+TOOLS := $(OBT_CACHE_DIRECTORY)/tools
 export PATH := $(PATH):$(CURDIR)/$(TOOLS)/minio-server/bin:$(CURDIR)/$(TOOLS)/ruff/bin:$(CURDIR)/$(TOOLS)/seaweedfs/bin
-OLD_RELEASE := .cache/old-release
+OLD_RELEASE := $(OBT_CACHE_DIRECTORY)/old-release
 
 CODE_DIRECTORIES := $(wildcard src python tests benchmarks examples experiments scripts)
 PYTHON_SOURCES = $(shell find $(filter-out tests,$(CODE_DIRECTORIES)) -name '*.py' -not -path 'python/build/*')
@@ -26,7 +27,7 @@ UNEMULATED_TESTS := ^lab\.|^node\.|EfficiencyTest|ModemTest|ContactTest|PartialB
 
 .NOTPARALLEL:
 .PHONY: all configure demo benchmark compare test test-asan test-tsan fuzz lint format install deb clean
-.PHONY: tools old-release test-programs asan tsan fuzzers lint-python-types
+.PHONY: tools old-release test-skipped test-programs asan tsan fuzzers lint-python-types
 .PHONY: configure-arm64 arm64 arm64-test-programs deb-arm64 test-arm64
 
 all: configure
@@ -61,8 +62,13 @@ test: test-programs $(if $(shell command -v micromamba),$(TOOLS)/minio-server/bi
 	$(PYTEST) --dist load tests/python
 	@command -v minio >/dev/null || echo "SKIPPED the S3 tests: they need minio, or micromamba to install it, on PATH."
 
-# The tests of rolling upgrades skip without it.
-old-release: $(OLD_RELEASE)/984b3d0c
+# Runs the tests that the last `make test` skipped, after `make tools old-release`.
+test-skipped: all
+	$(PYTEST) --dist load --last-skipped tests/system
+	$(PYTEST) --dist load --last-skipped tests/python
+
+# The tests of upgrades skip without these builds of 0.5.0 and 0.4.0.
+old-release: $(OLD_RELEASE)/7e0630b3 $(OLD_RELEASE)/984b3d0c
 
 $(OLD_RELEASE)/%:
 	@scripts/install-packages build

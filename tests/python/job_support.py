@@ -10,11 +10,11 @@ import textwrap
 from pathlib import Path
 
 import pytest
-from lab_support import OBT, REPOSITORY, Cluster, find_free_port, wait_until, write_scenario
+from lab_support import CACHE_DIRECTORY, OBT, REPOSITORY, Cluster, find_free_port, wait_until, write_scenario
 
 JOBS = Path(__file__).with_name("jobs")
 FRAMEWORK_PYTHON = Path(
-    os.environ.get("OBT_FRAMEWORK_PYTHON", REPOSITORY / ".cache/tools/frameworks/bin/python")
+    os.environ.get("OBT_FRAMEWORK_PYTHON", CACHE_DIRECTORY / "tools/frameworks/bin/python")
 )
 SATELLITES = ("sat-01", "sat-02", "sat-03")
 

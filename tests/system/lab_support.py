@@ -13,8 +13,10 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 OBT = Path(os.environ.get("OBT_BINARY", REPOSITORY / "build" / "obt")).resolve()
-# Release 0.4.0, which `make old-release` builds.
-OLD_OBT = Path(os.environ.get("OBT_OLD_BINARY", REPOSITORY / ".cache/old-release/984b3d0c")).resolve()
+CACHE_DIRECTORY = REPOSITORY / os.environ.get("OBT_CACHE_DIRECTORY", ".cache")
+# `make old-release` builds both. Release 0.5.0 runs beside the current one, and 0.4.0 only writes its inputs.
+OLD_OBT = (CACHE_DIRECTORY / "old-release/7e0630b3").resolve()
+OBT_0_4_0 = (CACHE_DIRECTORY / "old-release/984b3d0c").resolve()
 
 PLAN_HEADER = "node,station,start,end,downlink_mbps,uplink_mbps"
 CONTACT_HEADER = PLAN_HEADER + ",loss_percent,delay_ms,burst_packets"

@@ -143,6 +143,8 @@ def write_cluster_files(directory):
         for node in ENDPOINTS:
             cluster.kill_node(node)
     foreign_file.unlink()
+    for path in directory.glob("archive/reserve/*"):  # Random bytes that only hold space.
+        path.write_bytes(bytes(path.stat().st_size))
     assert (
         sum(status["state"] == "queued" and status["custody_bytes"] > 0 for status in statuses["sat-01"]) == 2
     )

@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 from archive_cluster import ArchiveCluster, remove_path
 from backup_support import copy_archive
-from lab_support import OBT, OLD_OBT, wait_until
+from lab_support import OBT, OBT_0_4_0, wait_until
 from mixed_cluster import MixedCluster
 from s3_support import MinioServer
 from shard_support import INLINE_BYTES, LARGE_BYTES, put_shard
@@ -132,8 +132,8 @@ def write_stopped_node(cluster):
 def create_cluster(name, directory, minio):
     if name not in ("recovered_push", "two_inbox_logs"):
         return ArchiveCluster(directory, minio)
-    assert OBT != OLD_OBT
-    cluster = MixedCluster(directory)
+    assert OBT != OBT_0_4_0
+    cluster = MixedCluster(directory, old_binary=OBT_0_4_0)
     if name == "two_inbox_logs":
         cluster.upgraded_nodes.add("sat-01")
     return cluster

@@ -8,7 +8,6 @@ import pytest
 from archive_cluster import ArchiveCluster, copy_path, remove_path
 from command_support import push_path
 from lab_support import wait_until
-from mixed_cluster import MixedCluster, requires_old_release
 from test_compression import write_checkpoint
 from test_pull_contents import put_shard, read_inbox, request_pull
 
@@ -18,13 +17,6 @@ SAMPLE_BYTES = 24
 @pytest.fixture
 def fleet(tmp_path):
     cluster = ArchiveCluster(tmp_path, None)
-    yield cluster
-    cluster.kill_nodes(*cluster.processes)
-
-
-@pytest.fixture
-def mixed_fleet(tmp_path):
-    cluster = MixedCluster(tmp_path)
     yield cluster
     cluster.kill_nodes(*cluster.processes)
 
@@ -215,65 +207,3 @@ def test_gateway_without_the_payload_key_keeps_the_push_and_names_the_remedy(fle
     fleet.processes["archive-1"].send_signal(signal.SIGHUP)
     assert read_published_file(fleet, push) == b"content"
     wait_until(lambda: "publication_blocked" not in fleet.list_problem_kinds())
-
-
-@requires_old_release
-def test_old_satellite_continues_unencrypted_until_its_upgrade(mixed_fleet):
-    fleet = mixed_fleet
-    pulled_contents = []
-
-    def transfer_both_ways():
-        content = os.urandom(300_000)
-        assert read_published_file(fleet, push_content(fleet, content)) == content
-        put_shard(fleet, content[::-1])
-        pulled_contents.append(content[::-1])
-        pull = request_pull(fleet, "shard")
-        wait_until(lambda: fleet.get_status(pull)["state"] == "visible")
-        assert read_inbox(fleet) == pulled_contents
-
-    fleet.upgrade_nodes("archive-1")
-    fleet.run_tool("keygen")
-    fleet.upgrade_nodes("archive-1")
-    # The gateway offers each pull encrypted, and the satellite's request overrides that.
-    fleet.start_nodes("gs-01")
-    pulled_contents.append(os.urandom(300_000))
-    put_shard(fleet, pulled_contents[0])
-    request_pull(fleet, "shard")
-    fleet.start_nodes("sat-01")
-    transfer_both_ways()
-    fleet.upgrade_nodes("gs-01")
-    transfer_both_ways()
-    assert check_encryption(fleet)["message"] == "stations can read the payloads of sat-01"
-
-    fleet.upgrade_nodes("sat-01")
-    wait_until(lambda: check_encryption(fleet)["result"] == "ok")
-    transfer_both_ways()
-
-    # A replacement with the old release takes over an encrypted pull.
-    fleet.wipe_node("sat-01")
-    fleet.upgraded_nodes.remove("sat-01")
-    pulled_contents[:] = [os.urandom(300_000)]
-    put_shard(fleet, pulled_contents[0])
-    wait_for_station(fleet, request_pull(fleet, "shard"))
-    assert not any(find_on_station(fleet, list_samples(pulled_contents[0])))
-    fleet.start_nodes("sat-01")
-    transfer_both_ways()
-
-
-@requires_old_release
-def test_outdated_report_does_not_turn_off_the_encryption_of_pulls(mixed_fleet):
-    fleet = mixed_fleet
-    fleet.upgrade_nodes("archive-1", "gs-01")
-    fleet.start_nodes("sat-01")
-    wait_until(lambda: any(node.get("encrypts_payloads") is False for node in list_nodes(fleet)))
-    fleet.kill_nodes("gs-01")
-    fleet.run_tool("keygen")
-    fleet.upgrade_nodes("sat-01")
-    fleet.kill_nodes("sat-01")
-    fleet.processes["archive-1"].send_signal(signal.SIGHUP)
-    wait_until(lambda: any(node.get("payload_key_ids") for node in list_nodes(fleet)))
-    fleet.start_nodes("gs-01")
-    content = os.urandom(300_000)
-    put_shard(fleet, content)
-    wait_for_station(fleet, request_pull(fleet, "shard"))
-    assert not any(find_on_station(fleet, list_samples(content)))

@@ -290,7 +290,7 @@ def test_document_of_another_fleet_key_is_refused(cluster):
 
 
 @requires_old_release
-def test_fleet_of_the_previous_release_takes_the_document_as_its_nodes_upgrade(tmp_path):
+def test_satellite_of_the_previous_release_follows_a_rotation(tmp_path):
     cluster = MixedCluster(tmp_path)
     try:
         cluster.start_nodes(*cluster.nodes)
@@ -298,17 +298,10 @@ def test_fleet_of_the_previous_release_takes_the_document_as_its_nodes_upgrade(t
         cluster.upgrade_nodes("archive-1")
         cluster.upgrade_nodes("gs-01")
         apply_fleet(cluster, "--rotate")
-        wait_until(lambda: apply_fleet(cluster)["lagging"] == ["sat-01"])
+        wait_until(lambda: not apply_fleet(cluster)["rotating"])
         cluster.publish_file("b")
-        wait_until(lambda: list_outdated_nodes(cluster) == ["sat-01"])
         assert "message_rejected" not in cluster.list_problem_kinds()
-
-        # The satellite has no fleet key, and the gateway no longer has the key that the satellite knows.
-        cluster.kill_nodes("sat-01")
-        wait_until(lambda: apply_fleet(cluster, "--force")["rotating"] == ["sat-01"])
-        assert not (tmp_path / "keys/sat-01/fleet_key").exists()
         cluster.upgrade_nodes("sat-01")
         cluster.publish_file("c")
-        wait_until(lambda: not apply_fleet(cluster)["rotating"])
     finally:
         cluster.kill_nodes(*cluster.processes)

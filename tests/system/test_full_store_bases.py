@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from command_support import push_path, write_random_file
-from lab_support import OLD_OBT, wait_until
+from lab_support import OBT_0_4_0, wait_until
 from test_compression import assert_archive_has, write_checkpoint
 from test_full_disks import MEBIBYTE, fill_disk, fleet, mount_disk, mount_shared_disk  # noqa: F401
 
@@ -54,14 +54,14 @@ def test_restarted_gateway_reads_and_deletes_in_a_full_store(
     mount_disk, fleet, tmp_path, mount_function, is_filled_by_old_release
 ):
     if is_filled_by_old_release:
-        if not OLD_OBT.exists():
+        if not OBT_0_4_0.exists():
             pytest.skip("`make old-release` has not run")
         shutil.rmtree(fleet.store)
         fleet.remove_archive_id()
-        fleet.run_tool("archive", "format", binary=OLD_OBT)
+        fleet.run_tool("archive", "format", binary=OBT_0_4_0)
     mount_function(mount_disk, fleet, 100)
     disk = fleet.store if mount_function is mount_store else fleet.directory / "disk"
-    options = {"binary": OLD_OBT} if is_filled_by_old_release else {}
+    options = {"binary": OBT_0_4_0} if is_filled_by_old_release else {}
     for node in fleet.nodes:
         fleet.processes[node] = fleet.start_command(node, "serve", stdout=None, **options)
         wait_until(lambda node=node: fleet.is_serving(node))

@@ -5,8 +5,7 @@ import os
 
 from archive_cluster import ArchiveCluster
 from lab_support import wait_until
-from mixed_cluster import MixedCluster, requires_old_release
-from test_fleet_apply import add_node, apply_fleet, list_nodes, list_outdated_nodes, read_refusal
+from test_fleet_apply import add_node, apply_fleet, list_outdated_nodes, read_refusal
 
 SATELLITES = [f"sat-0{number}" for number in range(1, 5)]
 BUSY_SATELLITES = ("sat-01", "sat-03")  # Without weights, they have the same owner.
@@ -56,17 +55,5 @@ def test_busy_satellites_get_different_owners_and_keep_them(tmp_path):
             file.write("traffic_weight = 3\n")
         assert "remove traffic_weight=3 of sat-05" in read_refusal(cluster, "--balance")
         assert apply_fleet(cluster)["changed"] == [*BUSY_SATELLITES, "sat-05"]
-    finally:
-        cluster.kill_nodes(*cluster.processes)
-
-
-@requires_old_release
-def test_station_of_the_previous_release_prevents_balancing(tmp_path):
-    cluster = MixedCluster(tmp_path)
-    try:
-        cluster.start_nodes(*cluster.nodes)
-        cluster.upgrade_nodes("archive-1")
-        wait_until(lambda: "report_time" in list_nodes(cluster)["gs-01"])
-        assert "upgrade gs-01 first" in read_refusal(cluster, "--balance")
     finally:
         cluster.kill_nodes(*cluster.processes)

@@ -133,8 +133,6 @@ def test_nodes_of_the_old_release_deliver_a_paused_backlog(mount_disk, fleet, tm
     wait_until(lambda: "publication_blocked" in fleet.list_problem_kinds())
     for _ in range(8):  # They exceed the station's storage.
         successor = push_path(fleet, write_random_file(tmp_path / "file", 4 * MEBIBYTE), stream="blocked")
-    wait_until(lambda: fleet.run_json("gs-01", "status")["storage"]["used_bytes"] > 14_000_000)
-    if "gs-01" not in old_nodes:
-        fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "file", 8 * MEBIBYTE)))
+    fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "file", 8 * MEBIBYTE)))
     filler.unlink()
     fleet.wait_for_file(successor)

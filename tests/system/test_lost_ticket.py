@@ -19,7 +19,7 @@ def fleet(tmp_path):
 
 @pytest.fixture
 def mixed_fleet(tmp_path):
-    """Only sat-01 runs release 0.4.0."""
+    """Only sat-01 runs release 0.5.0."""
     cluster = MixedCluster(tmp_path)
     cluster.tool_binary = OBT
     cluster.upgraded_nodes = set(NODE_IDS) - {"sat-01"}

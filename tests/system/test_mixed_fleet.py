@@ -1,4 +1,4 @@
-"""A fleet of release 0.4.0 during its upgrade: the gateways together, then stations, then satellites."""
+"""A fleet of release 0.5.0 during its upgrade: the gateways together, then stations, then satellites."""
 
 import os
 from pathlib import Path
@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from archive_cluster import remove_path
 from command_support import read_tree, write_random_file
-from lab_support import wait_until
+from lab_support import OBT_0_4_0, OLD_OBT, wait_until
 from mixed_cluster import MixedCluster, requires_old_release
 from test_compression import write_checkpoint
 from test_pull_contents import put_shard, request_pull
@@ -75,9 +75,7 @@ def check_transfers(cluster, satellite, step):
         arguments = ("pull", name, "--stream", "shards", "--idempotency-key", name)
         pull = submit_transfer(*arguments, node=node)
         assert wait_for_pull(pull) == content
-        if node == satellite and step not in (2, 6):
-            continue  # A satellite of 0.4.0 waits 3 s in each repetition.
-        first_name = f"{satellite}/1/{size_bytes}"  # Release 0.4.0 has stored its key.
+        first_name = f"{satellite}/1/{size_bytes}"  # The old release has stored its key.
         repetition = ("pull", first_name, "--stream", "shards", "--idempotency-key", first_name)
         assert wait_for_pull(submit_transfer(*repetition, node=node))
         if node != satellite:
@@ -191,15 +189,24 @@ def request_missing_shard(cluster):
     return pull
 
 
-@pytest.mark.parametrize("cluster", [""], indirect=True)
-def test_command_of_release_0_4_0_is_not_applied_again_and_precedes_new_ones(cluster):
+@pytest.fixture(params=[OLD_OBT, OBT_0_4_0], ids=["0.5.0", "0.4.0"])
+def released_cluster(request, tmp_path):
+    cluster = MixedCluster(tmp_path, old_binary=request.param)
+    yield cluster
+    cluster.kill_nodes(*cluster.processes)
+
+
+def test_stored_command_is_not_applied_again_and_precedes_new_ones(released_cluster):
+    cluster = released_cluster
+    cluster.start_nodes(*cluster.nodes)
     pull = request_missing_shard(cluster)
     set_priority(cluster, pull, "archive-1", 5)
     set_priority(cluster, pull, "sat-01", 9)
     cluster.wipe_node("archive-1")
-    for node in reversed(cluster.nodes):
-        cluster.upgrade_nodes(node)
-        cluster.publish_file(node)  # Its round trip would also carry a command.
+    steps = [[node] for node in reversed(cluster.nodes)] if cluster.old_binary == OLD_OBT else [cluster.nodes]
+    for index, nodes in enumerate(steps):
+        cluster.upgrade_nodes(*nodes)
+        cluster.publish_file(f"file-{index}")  # Its round trip would also carry a command.
         assert cluster.get_status(pull, "sat-01")["priority"] == 9
         wait_until(lambda: cluster.get_status(pull)["priority"] == 9)
     set_priority(cluster, pull, "archive-1", 3)
@@ -216,33 +223,3 @@ def test_priority_applies_after_an_unnoticed_loss_of_the_command_log(cluster):
     cluster.start_nodes("archive-1", "gs-01")
     wait_until(lambda: cluster.get_status(pull).get("priority") == 3)
     set_priority(cluster, pull, "archive-1", 4)
-
-
-@pytest.mark.parametrize("cluster", ["archive-1"], indirect=True)
-def test_prefetch_is_refused_for_a_satellite_that_would_ignore_it(cluster):
-    arguments = ("pull", "shard", "--stream", "s", "--to", "sat-01", "--prefetch", "1GB")
-    assert "ignores prefetch" in cluster.run_command("archive-1", *arguments, expected_status=1).stderr
-
-
-def test_prefetch_for_an_unheard_satellite_waits_for_its_upgrade(old_cluster):
-    cluster = old_cluster
-    cluster.upgrade_nodes("archive-1", "gs-01")
-    put_shard(cluster, b"a")
-
-    def request_ground_pull(stream, *options):
-        arguments = ("pull", "shard", "--stream", stream, "--to", "sat-01", *options)
-        return cluster.run_json("archive-1", *arguments)["transfers"][0]
-
-    limited, abandoned = (request_ground_pull(stream, "--prefetch", "1GB") for stream in ("a", "b"))
-    unlimited = request_ground_pull("c")
-    cluster.start_nodes("sat-01")
-    wait_until(lambda: cluster.get_status(unlimited)["state"] == "visible")
-    wait_until(lambda: cluster.get_status(limited)["state"] == "failed")
-    assert "ignores prefetch" in cluster.get_status(limited)["reason"]
-    assert [pull["id"] for pull in cluster.run_json("sat-01", "status")["transfers"]] == [unlimited["id"]]
-
-    cluster.run_command("archive-1", "abandon", abandoned["id"])
-    wait_until(lambda: cluster.get_status(abandoned)["state"] == "abandoned")
-    cluster.upgrade_nodes("sat-01")
-    wait_until(lambda: cluster.get_status(limited)["state"] == "visible")
-    assert cluster.get_status(limited, "sat-01")["prefetch_bytes"] == 10**9

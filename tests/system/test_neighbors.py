@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from command_support import hash_file
-from lab_support import Cluster, wait_until, write_scenario, write_table
+from lab_support import OBT_0_4_0, OLD_OBT, Cluster, wait_until, write_scenario, write_table
 from mixed_cluster import MixedCluster, requires_old_release
 from test_compression import write_checkpoint
 
@@ -123,7 +123,8 @@ def test_standby_follows_its_source_with_storage_for_only_the_kept_files(tmp_pat
 
 @requires_old_release
 def test_upgraded_standby_deletes_its_earlier_checkpoints(tmp_path):
-    cluster = MixedCluster(tmp_path)
+    cluster = MixedCluster(tmp_path, old_binary=OBT_0_4_0)
+    cluster.new_binary = OLD_OBT
     target = ("--to", "sat-01", "--stream", "standby")
     try:
         cluster.start_nodes(*cluster.nodes)
@@ -134,7 +135,7 @@ def test_upgraded_standby_deletes_its_earlier_checkpoints(tmp_path):
         cluster.run_json("archive-1", "standby", "set", "sat-01/s", *target, "--keep", 1)
         wait_until(lambda: cluster.run_json("archive-1", "status")["counts"]["visible"] == 4)
         assert list_inbox_files(cluster, "sat-01") == ["a", "manual"]
-        cluster.upgrade_nodes("sat-01")
+        cluster.upgrade_all_to_current_release()
         cluster.publish_file("b")
         wait_until(lambda: list_inbox_files(cluster, "sat-01") == ["b", "manual"])
     finally:

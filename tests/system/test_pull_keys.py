@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from archive_cluster import remove_path
-from lab_support import OBT, OLD_OBT, run_obt, wait_until
+from lab_support import OBT, OBT_0_4_0, OLD_OBT, run_obt, wait_until
 from mixed_cluster import MixedCluster, requires_old_release
 from shard_support import put_shard
 
@@ -25,9 +25,8 @@ with_first_releases = pytest.mark.parametrize(
 @pytest.fixture
 def cluster(request, tmp_path):
     """The parameter names the release that every node runs at first."""
-    cluster = MixedCluster(tmp_path)
-    if getattr(request, "param", "current") == "current":
-        select_current_release(cluster)
+    binary = OBT if getattr(request, "param", "current") == "current" else OBT_0_4_0
+    cluster = MixedCluster(tmp_path, old_binary=binary)
     cluster.configure_nodes({"sat-01": 1} | GROUND_IDS)
     yield cluster
     cluster.kill_nodes(*cluster.processes)
@@ -187,12 +186,7 @@ def test_key_keeps_the_replaced_shard_that_the_old_release_delivered(cluster, no
     for _ in range(2):
         put_shard(cluster, "shard")
         pull = request_pull(cluster, node, "--wait")
-    cluster.upgrade_nodes(*GATEWAYS)
-    # No gateway answers the ShardCheck of the old satellite. It neither waits for good nor reports a problem.
-    assert request_pull(cluster, node, "--wait")["id"] == pull["id"]
-    cluster.publish_file("a")
-    assert "message_rejected" not in cluster.list_problem_kinds() | cluster.list_problem_kinds("sat-01")
-    cluster.upgrade_nodes("gs-01", "sat-01")
+    cluster.upgrade_all_to_current_release()
     assert request_pull(cluster, node, "--wait")["id"] == pull["id"]
     assert len(cluster.list_files(node="sat-01")) == 2
 

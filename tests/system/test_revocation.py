@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from archive_cluster import archive_cluster  # noqa: F401
-from lab_support import OLD_OBT, pause_process, run_obt, wait_until
+from lab_support import OBT_0_4_0, pause_process, run_obt, wait_until
 from mixed_cluster import requires_old_release
 from test_chain_order import add_second_station
 
@@ -345,7 +345,7 @@ def create_token_with_old_release(cluster):
     """Gives sat-01 a new data directory of 0.4.0, and stops every node."""
     cluster.kill_nodes(*cluster.processes)
     shutil.rmtree(cluster.get_data_directory("sat-01"))
-    restart_with_log(cluster, "sat-01", binary=OLD_OBT)
+    restart_with_log(cluster, "sat-01", binary=OBT_0_4_0)
     token = create_token(cluster, "sat-01", "job")
     cluster.kill_nodes("sat-01")
     time.sleep(0.02)  # A copy's birth time must exceed its mtime.

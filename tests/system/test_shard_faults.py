@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from archive_cluster import ArchiveCluster, remove_path
 from command_support import write_random_file
-from lab_support import OLD_OBT, wait_until
+from lab_support import OBT_0_4_0, wait_until
 from s3_support import FaultyProxy, send_request
 from shard_support import (
     INLINE_BYTES,
@@ -183,15 +183,15 @@ def test_deletion_in_a_full_store_survives_a_disk_loss(proxy, cluster):
     assert len(list_version_records(cluster.store, "shard", ".deleted")) == 1
 
 
-@pytest.mark.skipif(not OLD_OBT.exists(), reason="`make old-release` has not run")
+@pytest.mark.skipif(not OBT_0_4_0.exists(), reason="`make old-release` has not run")
 def test_upgrade_records_a_deletion_that_the_old_release_has_deferred(proxy, cluster):
     cluster.kill_nodes(*cluster.processes)
     for path in (cluster.store, cluster.directory / "data"):
         remove_path(path)
     cluster.remove_archive_id()
-    cluster.run_tool("archive", "format", binary=OLD_OBT)
+    cluster.run_tool("archive", "format", binary=OBT_0_4_0)
     for node in ("archive-1", "archive-2"):
-        cluster.processes[node] = cluster.start_command(node, "serve", binary=OLD_OBT, stdout=None)
+        cluster.processes[node] = cluster.start_command(node, "serve", binary=OBT_0_4_0, stdout=None)
         wait_until(lambda node=node: cluster.is_serving(node))
     put_shard(cluster, "shard")
     wait_for_collection(cluster)

@@ -9,17 +9,9 @@ from pathlib import Path
 import pytest
 from archive_cluster import archive_cluster  # noqa: F401
 from lab_support import wait_until
-from mixed_cluster import MixedCluster, requires_old_release
 from shard_support import SAMPLE_DIRECTORY, put_shard, wait_for_recompression
 
 SAMPLE_NAMES = ("snappy.parquet", "zlib-levels.gz", "zstd.parquet", "levels.zst", "images.tar")
-
-
-@pytest.fixture
-def mixed_cluster(tmp_path):
-    cluster = MixedCluster(tmp_path)
-    yield cluster
-    cluster.kill_nodes(*cluster.processes)
 
 
 def put_sample(cluster, name):
@@ -96,56 +88,3 @@ def test_new_version_is_a_delta_while_the_node_has_the_previous_one(archive_clus
 
     Path(whole["path"]).unlink()
     assert "base_object" not in pull_version(cluster, put_version(cluster, 4000))
-
-
-@requires_old_release
-def test_satellite_gets_an_unwrapped_payload_only_after_its_upgrade(mixed_cluster):
-    cluster = mixed_cluster
-    cluster.start_nodes(*cluster.nodes)
-    cluster.upgrade_nodes("archive-1")
-    cluster.publish_file("first")
-    put_bytes = put_sample(cluster, "zlib.gz")
-    payload_bytes = wait_for_recompression(cluster, "zlib.gz", put_bytes)
-    assert pull_sample(cluster, "zlib.gz", "old") == put_bytes
-
-    pull_version(cluster, put_version(cluster, 0))
-    assert "base_object" not in pull_version(cluster, put_version(cluster, 1000))
-
-    cluster.upgrade_nodes("gs-01", "sat-01")
-    cluster.publish_file("second")
-    [transfer] = cluster.run_json("archive-1", "pull", "zlib.gz", "--stream", "new", "--to", "sat-01")[
-        "transfers"
-    ]
-    wait_until(lambda: cluster.get_status(transfer, "sat-01").get("state") == "visible")
-    assert cluster.get_status(transfer, "sat-01")["payload_bytes"] == payload_bytes
-
-
-@requires_old_release
-@pytest.mark.parametrize("is_deleted", [False, True], ids=["replaced", "deleted"])
-def test_pending_pull_reaches_a_replacement_satellite_of_the_old_release(mixed_cluster, is_deleted):
-    cluster = mixed_cluster
-    cluster.start_nodes(*cluster.nodes)
-    cluster.upgrade_nodes(*cluster.nodes)
-    cluster.publish_file("first")
-    put_bytes = put_sample(cluster, "zlib.gz")
-    payload_bytes = wait_for_recompression(cluster, "zlib.gz", put_bytes)
-    assert pull_sample(cluster, "zlib.gz", "new") == payload_bytes
-
-    cluster.wipe_node("sat-01")
-    arguments = ["pull", "zlib.gz", "--stream", "old", "--to", "sat-01"]
-    [transfer] = cluster.run_json("archive-1", *arguments)["transfers"]
-    wait_until(lambda: cluster.get_status(transfer).get("payload_bytes") == payload_bytes)
-    if is_deleted:  # The pull keeps only the unwrapped payload.
-        cluster.run_command("archive-1", "rm", "shards/zlib.gz")
-    cluster.upgraded_nodes.remove("sat-01")
-    cluster.start_nodes("sat-01")
-    if is_deleted:
-        for node in ("archive-1", "sat-01"):
-            wait_until(lambda node=node: cluster.get_status(transfer, node).get("state") == "failed")
-            assert "cannot decode" in cluster.get_status(transfer, node)["reason"]
-        cluster.run_command("archive-1", "put", cluster.directory / "zlib.gz", "zlib.gz")
-        wait_until(lambda: cluster.get_status(transfer, "sat-01").get("state") != "failed")
-    wait_until(lambda: cluster.get_status(transfer, "sat-01").get("state") in ("visible", "failed"))
-    status = cluster.get_status(transfer, "sat-01")
-    assert status["state"] == "visible", status["reason"]
-    assert Path(status["path"]).read_bytes() == (cluster.directory / "zlib.gz").read_bytes()

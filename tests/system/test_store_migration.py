@@ -4,7 +4,7 @@ import pytest
 from archive_cluster import ArchiveCluster, copy_path
 from backup_support import copy_archive, get_store_argument, restore_on_empty_gateway
 from command_support import read_tree, write_random_file
-from lab_support import OLD_OBT, wait_until
+from lab_support import OBT_0_4_0, wait_until
 from mixed_cluster import MixedCluster, requires_old_release
 from release_histories import create_shards, load_history
 from shard_support import INLINE_BYTES, put_shard, read_shards
@@ -36,7 +36,7 @@ def cluster(tmp_path, minio_or_none):
 @pytest.fixture
 def old_cluster(tmp_path, minio_or_none):
     """Its nodes run release 0.4.0."""
-    cluster = MixedCluster(tmp_path, minio_or_none)
+    cluster = MixedCluster(tmp_path, minio_or_none, OBT_0_4_0)
     cluster.configure_nodes(NODE_IDS)
     yield cluster
     cluster.kill_nodes(*cluster.processes)
@@ -125,7 +125,7 @@ def test_release_0_4_0_refuses_the_converted_store_and_backup(old_cluster, tmp_p
         cluster.run_command("archive-2", "rm", "shards/kept/b", expected_status=1)
         cluster.kill_nodes("archive-2")
         cluster.start_nodes("archive-2")
-    options = {"binary": OLD_OBT, "expected_status": 1}
+    options = {"binary": OBT_0_4_0, "expected_status": 1}
     cluster.run_tool("archive", "copy", tmp_path / "empty", **options)
     cluster.run_tool("archive", "copy", tmp_path / "backup", "--from", tmp_path / "old-backup", **options)
     cluster.upgrade_nodes("archive-2")
@@ -139,7 +139,7 @@ def test_release_0_4_0_refuses_the_converted_store_and_backup(old_cluster, tmp_p
 @requires_old_release
 def test_full_store_of_release_0_4_0_can_be_freed(mount_disk, tmp_path):  # noqa: F811
     mount_disk(tmp_path / "archive", 16)
-    cluster = MixedCluster(tmp_path)
+    cluster = MixedCluster(tmp_path, old_binary=OBT_0_4_0)
     try:
         cluster.start_nodes("archive-1")
         put_shard(cluster, "a", 8_000_000)
@@ -149,7 +149,7 @@ def test_full_store_of_release_0_4_0_can_be_freed(mount_disk, tmp_path):  # noqa
         assert read_shards(cluster).keys() == {"a"}
         cluster.run_command("archive-1", "rm", "shards/a")
         wait_until(
-            lambda: cluster.run_tool("archive", "format", binary=OLD_OBT, expected_status=None).returncode
+            lambda: cluster.run_tool("archive", "format", binary=OBT_0_4_0, expected_status=None).returncode
         )
     finally:
         cluster.kill_nodes(*cluster.processes)

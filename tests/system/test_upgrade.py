@@ -25,7 +25,7 @@ EXPECTED_PUSHES = {2: "small", 3: "large", 4: "tree", 5: "partial", 6: "tree", 8
 EXPECTED_PULLS = {1: "text-shard", 2: "random-shard", 3: "tree"}
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "23e9e9e", "0.3.0", "0.4.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "23e9e9e", "0.3.0", "0.4.0", "0.5.0"])
 def released_cluster(request, tmp_path):
     shutil.unpack_archive(RELEASES / f"{request.param}.tar.xz", tmp_path)
     run_obt("archive", "format", "--cluster", tmp_path / "cluster.toml")
@@ -128,7 +128,9 @@ def test_new_gateway_continues_the_log_of_the_release(released_cluster, tmp_path
 
 
 @pytest.mark.parametrize(
-    ("released_cluster", "file_count"), [("0.3.0", 3), ("0.4.0", 4)], indirect=["released_cluster"]
+    ("released_cluster", "file_count"),
+    [("0.3.0", 3), ("0.4.0", 4), ("0.5.0", 4)],
+    indirect=["released_cluster"],
 )
 def test_backup_of_the_release_restores(released_cluster, tmp_path, file_count):
     cluster = released_cluster
@@ -145,7 +147,7 @@ def test_backup_of_the_release_restores(released_cluster, tmp_path, file_count):
 
 
 # A backup of 0.2.0 has no identity, so it is moved back by hand, and then equals its store.
-@pytest.mark.parametrize("release", ["23e9e9e", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", ["23e9e9e", "0.3.0", "0.4.0", "0.5.0"])
 def test_pending_transfers_finish_after_a_restore_of_the_releases_backup(release, tmp_path):
     shutil.unpack_archive(RELEASES / f"{release}.tar.xz", tmp_path)
     store, backup, sources = tmp_path / "archive", tmp_path / "backup", tmp_path / "sources"

@@ -5,7 +5,7 @@ import shutil
 import time
 
 import pytest
-from lab_support import OBT, OLD_OBT
+from lab_support import OBT, OBT_0_4_0
 from mixed_cluster import requires_old_release
 from test_watch import DCP, MARKER, list_pushed_names, save_marked
 from watch_support import create_dcp_metadata, create_torch_bytes
@@ -51,7 +51,7 @@ def test_marker_that_is_newer_than_the_other_files_is_no_change(
         training.write_files(f"step-{step}", {tensor_name: create_torch_bytes(step=step)})
         time.sleep(0.05)  # Longer than a tick of the clock that sets file times.
         training.write_files(f"step-{step}", {marker_name: marker_content})
-        assert training.watch_once(*options, binary=OLD_OBT if step == 1 else OBT) == [f"step-{step}"]
+        assert training.watch_once(*options, binary=OBT_0_4_0 if step == 1 else OBT) == [f"step-{step}"]
 
 
 @requires_old_release
@@ -62,7 +62,7 @@ def test_records_of_versions_3_and_4_identify_the_pushes(training, version):
     names = ["old/step-900", "é/step-1", "step-900", "step-2", "step-3"]  # A second job began at step 2.
     for name in names:
         save_marked(training, name)
-        training.watch_once(*options, binary=OLD_OBT)
+        training.watch_once(*options, binary=OBT_0_4_0)
     if version == 3:
         records = [line.split() for line in state_path.read_text().splitlines() if line.startswith("pushed")]
         lines = [" ".join(fields[:-2] + fields[-1:]) for fields in records]
