@@ -20,7 +20,7 @@ paths:
       responses: {"200": {description: "`node`, `role`, `problems`, `has_queued_uploads`, and `status`: `critical` while a critical problem concerns this node, and otherwise `ok`", content: {application/json: {}}}}
   /metrics:
     get:
-      summary: Prometheus metrics. A node that serves TLS names blocked streams only for a token without prefixes.
+      summary: Prometheus metrics. They name streams and groups only for a token without prefixes.
       security: []
       responses: {"200": {description: The text exposition format, content: {text/plain: {}}}}
   /openapi.yaml:

@@ -11,7 +11,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "{{ or $labels.node $labels.instance }} does not answer."}
-      # An archive node that serves TLS names the stream and the transfer only to a scrape with a token.
+      # An archive node names the stream and the transfer only to a scrape with a token.
       - alert: ObtStreamBlocked
         expr: max by (node, stream, transfer, archive) (obt_blocked_stream_info)
         for: 1m

@@ -45,8 +45,8 @@ void authorize_request(const ApiCall& call, std::string_view route_path) {
   if (!token.is_restricted()) return;
   if (call.query.contains("group")) check_prefix(token, "group", call.query.at("group"));
   if (!call.id_text.empty()) {
-    if (!token.covers_stream(call.get_transfer().stream))
-      throw make_prefix_error(token, "the stream of transfer " + call.id_text);
+    authorize_transfer(token, call.get_transfer(),
+                       required_role == TokenRole::kRead ? TransferAccess::kRead : TransferAccess::kChange);
   } else if (call.query.contains("stream")) {
     check_prefix(token, "stream", call.query.at("stream"));
   } else if (route_path.starts_with("/v1/shards")) {
@@ -61,6 +61,35 @@ void authorize_request(const ApiCall& call, std::string_view route_path) {
 
 void authorize_stream(const ApiToken& token, const std::string& stream) {
   check_prefix(token, "stream", stream);
+}
+
+void authorize_transfer(const ApiToken& token, const TransferStatus& transfer, TransferAccess access) {
+  if (!token.covers_stream(transfer.stream))
+    throw make_prefix_error(token, "the stream of a selected transfer");
+  const GroupMember* member = find_group_member(transfer);
+  if (access == TransferAccess::kChange && member != nullptr && !token.covers_stream(member->group))
+    throw make_prefix_error(token, "the group of transfer " + to_string(transfer.id));
+}
+
+TransferStatus hide_uncovered_names(const ApiToken& token, TransferStatus transfer) {
+  const auto is_uncovered = [&](const std::string& object) {
+    return !object.empty() && !token.covers_stream(get_access_name(object));
+  };
+  if (transfer.content) {
+    Content& content = *transfer.content;
+    if (content.group_member && !token.covers_stream(content.group_member->group))
+      content.group_member.reset();
+    if (is_uncovered(content.base_origin)) content.base_origin.clear();
+  }
+  if (transfer.direction == Direction::kPull &&
+      (is_uncovered(transfer.name) || is_uncovered(transfer.requested_name))) {
+    // The file is in a covered stream's inbox, under this name.
+    transfer.name = get_file_name(transfer);
+    transfer.prefix_bytes = 0;
+    if (transfer.reason.text.find('/') != std::string::npos)
+      transfer.reason.text = "its details need a token that covers its source";
+  }
+  return transfer;
 }
 
 void authorize_submission(const ApiToken& token, Direction direction, const Submission& submission) {

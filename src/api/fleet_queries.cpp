@@ -98,13 +98,14 @@ std::optional<StatusPage> list_files_of_other_gateways(const ApiCall& call, cons
 }
 
 Overview collect_local_overview(const ApiCall& call) {
-  return build_overview(collect_fleet_view(call), create_transfer_digest(call.node.get_catalog(), {}));
+  return build_overview(collect_fleet_view(call), create_transfer_digest(call.node.get_catalog(), {}, nullptr,
+                                                                         call.token.stream_prefixes));
 }
 
 Overview collect_fleet_overview(const ApiCall& call) {
   if (!is_called_on_gateway(call)) return collect_local_overview(call);
-  auto replies = run_fleet_query<FleetOverview>(call, [](Engine& engine, const auto& callback) {
-    engine.get_fleet_reader().collect_overview(callback);
+  auto replies = run_fleet_query<FleetOverview>(call, [&](Engine& engine, const auto& callback) {
+    engine.get_fleet_reader().collect_overview(call.token.stream_prefixes, callback);
   });
   FleetView fleet = collect_fleet_view(call);
   merge_summaries(fleet.snapshot.nodes, std::move(replies.summaries));

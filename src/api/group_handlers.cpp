@@ -85,6 +85,7 @@ std::vector<TransferStatus> list_step_members(std::span<const GroupStep> steps) 
 HttpResponse make_step_listing(const ApiCall& call, JsonWriter document, std::span<const GroupStep> steps,
                                std::vector<TransferStatus> files) {
   document.add_field("steps", describe_steps(steps));
+  call.erase_uncovered_transfers(files);
   return make_listing_response(
       std::move(document), "files", std::move(files),
       [get_node_name = call.get_name_lookup(), token = call.token](const TransferStatus& status) {
@@ -102,8 +103,10 @@ HttpResponse show_selected_step(const ApiCall& call, const PublishedFiles& files
   if (cause && (get_boolean_parameter(call.query, "usable") ||
                 (!steps.empty() && !parse_step_parameter(call.query).number)))
     throw Error(ErrorCode::kNotFound, "{}", *cause);
-  return make_step_listing(call, {}, steps,
-                           cause ? list_step_members(steps) : select_rank_files(steps.front()));
+  std::vector<TransferStatus> members = cause ? list_step_members(steps) : select_rank_files(steps.front());
+  // A part of the step must not pass for all of it.
+  for (const TransferStatus& member : members) authorize_transfer(call.token, member, TransferAccess::kRead);
+  return make_step_listing(call, {}, steps, std::move(members));
 }
 
 }  // namespace
@@ -115,7 +118,9 @@ Json describe_recent_steps(const ApiCall& call) {
 
 Json describe_member_step(const ApiCall& call, const TransferStatus& push) {
   const GroupMember* label = find_group_member(push);
-  if (label == nullptr || call.node.get_self().role != Role::kArchive) return {};
+  if (label == nullptr || call.node.get_self().role != Role::kArchive ||
+      !call.token.covers_stream(label->group))
+    return {};
   for (const GroupStep& step : split_by_run(call.node.get_catalog().list_group_members(
            {label->group, label->history_id}, {label->attempt, label->step + 1}, label->step))) {
     if (step.get_label().attempt == label->attempt && step.get_label().run_id == label->run_id)
@@ -158,7 +163,8 @@ HttpResponse delete_group_step(const ApiCall& call) {
                 call.query.at("step"));
   }
   std::vector<TransferStatus> members = list_step_members(steps);
-  for (const TransferStatus& member : members) authorize_stream(call.token, member.stream);
+  for (const TransferStatus& member : members)
+    authorize_transfer(call.token, member, TransferAccess::kChange);
   call.check_mirror();
   files.delete_files(members);
   call.confirm_mirrored_deletions();

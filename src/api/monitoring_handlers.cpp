@@ -97,13 +97,13 @@ HttpResponse check_health(const ApiCall& call) {
                              {"problems", problems}});
 }
 
-// An API serves TLS if its network is not trusted. Only a token for all streams then sees their names.
+// Only a token for all streams sees their names.
 HttpResponse show_metrics(const ApiCall& call) {
   // Each query waits 5 s for a gateway that hangs, and a scrape usually has a timeout of 10 s.
   auto future_risks = std::async(std::launch::async, collect_risk_table, std::cref(call));
   Overview overview = collect_fleet_overview(call);
   RiskTable risks = future_risks.get();
-  if (call.node.get_self().serves_tls() && (call.token.name.empty() || call.token.is_restricted())) {
+  if (call.token.name.empty() || call.token.is_restricted()) {
     overview.problems.erase_details();
     for (RiskRow& row : risks.rows) row.stream = row.group = "";
   }

@@ -78,6 +78,7 @@ HttpResponse set_retention_policy(const ApiCall& call) {
   RetentionPolicy policy{get_integer_parameter<std::uint64_t>(call.query, "keep", 1)};
   if (call.query.contains("older_than"))
     policy.minimum_age = parse_parameter(call.query, "older_than", parse_age);
+  policy.stream_prefixes = call.token.stream_prefixes;
   if (policy.kept_count == 0 && policy.minimum_age.value_or(0s) == 0s)
     throw Error(ErrorCode::kInvalidArgument,
                 "keep=0 without older_than would delete each file as it appears");

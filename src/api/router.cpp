@@ -114,8 +114,7 @@ HttpResponse dispatch_request(ApiCall& call) {
   check_encryption(call.node, request);
   std::string path = request.target.path;
   const bool is_protected = path.starts_with(kProtectedPrefix);
-  const bool has_optional_token =
-      path == "/metrics" && request.is_encrypted && !request.authorization.empty();
+  const bool has_optional_token = path == "/metrics" && !request.authorization.empty();
   if (is_protected || has_optional_token) call.token = authenticate_request(call.node, request.authorization);
   if (path.starts_with(kTransferPrefix)) {
     const std::size_t id_index = kTransferPrefix.size();

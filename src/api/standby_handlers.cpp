@@ -22,7 +22,7 @@ Json describe_standby(const ApiCall& call, const StandbyStream& standby, const S
   return {{"node", call.get_name_lookup()(standby.node)},
           {"stream", standby.stream},
           {"source_node", rule.source_node_name},
-          {"source_stream", rule.source_stream},
+          {"source_stream", call.token.covers_stream(rule.source_stream) ? rule.source_stream : ""},
           {"keep", rule.kept_count},
           {"priority", rule.priority}};
 }

@@ -201,7 +201,7 @@ HttpResponse list_events(const ApiCall& call) {
     if (!call.token.covers_stream(event.status.stream)) continue;
     entries.emplace_back(describe_transfer(event.status, call.get_name_lookup(), call.token))
         .add_field("cursor", event.cursor);
-    if (event.completes_step)
+    if (event.completes_step && call.token.covers_stream(find_group_member(event.status)->group))
       entries.back().add_field("completed_step", format_step_path(*find_group_member(event.status)));
   }
   JsonWriter document;

@@ -42,6 +42,18 @@ bool is_unknown_push(const ApiCall& call, const RestorePath& path) {
   return std::holds_alternative<bool>(reply) && std::get<bool>(reply);
 }
 
+// The archive checks the request's prefixes again when it selects the file.
+void authorize_rank(const ApiCall& call, const RestorePath& path) {
+  const auto file = std::make_shared<std::optional<TransferStatus>>();
+  const auto reply =
+      run_store_lookup(call.node, kRestoreLookupTimeout, [files = call.get_published_files(), path, file] {
+        *file = files.find_push(path);
+        return file->has_value();
+      });
+  if (std::holds_alternative<bool>(reply) && std::get<bool>(reply))
+    authorize_transfer(call.token, **file, TransferAccess::kRead);
+}
+
 [[noreturn]] void throw_key_conflict(const Submission& submission, const TransferStatus& existing,
                                      std::string_view field) {
   throw Error(ErrorCode::kAlreadyExists,
@@ -100,6 +112,8 @@ void prepare_pull(const ApiCall& call, Submission& submission, NodeId destinatio
   const std::optional<TransferStatus> pull = find_repeated_pull(call, submission, destination);
   if (pull) check_same_submission(*pull, Direction::kPull, submission);
   const std::optional<RestorePath> path = parse_restore_request(submission.name);
+  if (path && path->step_rank && is_gateway && !pull && call.token.is_restricted())
+    authorize_rank(call, *path);
   // Release 0.4.0 stored shards with a rank's path.
   if (path && path->step_rank && is_gateway && !pull && is_unknown_push(call, *path) &&
       !find_shard_digest(call, submission.name))

@@ -1,7 +1,7 @@
 #include "api/transfer_json.h"
 
+#include "api/authorization.h"
 #include "archive/status/status_text.h"
-#include "format/manifest/restore_path.h"
 
 namespace obt {
 namespace {
@@ -21,30 +21,8 @@ std::vector<JsonWriter> describe_custodians(const TransferStatus& status, const 
   return custodians;
 }
 
-}  // namespace
-
-Json describe_state_counts(CatalogCounts counts) {
-  Json document;
-  for (std::size_t index = 0; index < kTransferStateNames.size(); ++index)
-    document[std::string(kTransferStateNames[index])] = counts.by_state[static_cast<TransferState>(index)];
-  return document;
-}
-
-Json describe_group_member(const GroupMember& member) {
-  return {{"name", member.group},
-          {"step", member.step},
-          {"attempt", member.attempt},
-          {"run_id", member.run_id},
-          {"rank", member.rank},
-          {"rank_count", member.rank_count},
-          {"history_id", member.history_id},
-          {"lineage", member.lineage}};
-}
-
-JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup& get_node_name,
-                             const ApiToken& token, CustodianDetail detail) {
-  if (is_unmirrored(status))
-    return describe_transfer(describe_unmirrored_push(status), get_node_name, token, detail);
+JsonWriter describe_status_fields(const TransferStatus& status, const NodeNameLookup& get_node_name,
+                                  CustodianDetail detail) {
   JsonWriter transfer;
   const std::optional<Content>& content = status.content;
   transfer.add_field("id", status.id);
@@ -74,8 +52,7 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
   if (content && content->base) {
     if (content->base->sequence > 0 && !is_pulled_base(content->base->sequence))
       transfer.add_field("base_sequence", content->base->sequence);
-    if (!content->base_origin.empty() && token.covers_stream(get_access_name(content->base_origin)))
-      transfer.add_field("base_object", content->base_origin);
+    if (!content->base_origin.empty()) transfer.add_field("base_object", content->base_origin);
   }
   transfer.add_field("custody_bytes", status.custody_bytes);
   if (!status.neighbor_bytes.empty()) {
@@ -107,6 +84,35 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
   }
   if (!status.path.empty()) transfer.add_field("path", status.path);
   return transfer;
+}
+
+}  // namespace
+
+Json describe_state_counts(CatalogCounts counts) {
+  Json document;
+  for (std::size_t index = 0; index < kTransferStateNames.size(); ++index)
+    document[std::string(kTransferStateNames[index])] = counts.by_state[static_cast<TransferState>(index)];
+  return document;
+}
+
+Json describe_group_member(const GroupMember& member) {
+  return {{"name", member.group},
+          {"step", member.step},
+          {"attempt", member.attempt},
+          {"run_id", member.run_id},
+          {"rank", member.rank},
+          {"rank_count", member.rank_count},
+          {"history_id", member.history_id},
+          {"lineage", member.lineage}};
+}
+
+JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup& get_node_name,
+                             const ApiToken& token, CustodianDetail detail) {
+  if (is_unmirrored(status))
+    return describe_transfer(describe_unmirrored_push(status), get_node_name, token, detail);
+  return token.is_restricted()
+             ? describe_status_fields(hide_uncovered_names(token, status), get_node_name, detail)
+             : describe_status_fields(status, get_node_name, detail);
 }
 
 }  // namespace obt

@@ -36,7 +36,8 @@ def test_documented_operations_exist_and_need_the_nodes_own_token(cluster):
     )
     for headers in ({}, get_token_header(cluster, "gs-01")):
         for (method, path), operation in operations.items():
-            expected_status = 200 if operation.get("security") == [] else 401
+            is_public = operation.get("security") == [] and not (path == "/metrics" and headers)
+            expected_status = 200 if is_public else 401
             assert (
                 send_request(connection, method, path.format(id="0" * 32), headers=headers)[0]
                 == expected_status

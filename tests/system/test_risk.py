@@ -3,7 +3,7 @@
 import re
 
 from browser_support import get_text
-from command_support import open_connection, push_path, send_request, write_random_file
+from command_support import get_token_header, open_connection, push_path, send_request, write_random_file
 from lab_support import wait_until
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select
@@ -69,7 +69,10 @@ def test_each_view_shows_checkpoints_and_single_copies_worst_first(browser, star
     assert own_rows["sat-01", "model"]["checkpoint"]["name"] == "old.pt"
     assert not own_rows["sat-01", "job"]["is_checkpoint_known"]
     assert "ask an archive node" in cluster.run_command("gs-01", "risk").stdout
-    metrics = send_request(open_connection(cluster, "archive-1"), "GET", "/metrics")[1].decode()
+    headers = get_token_header(cluster, "archive-1")
+    metrics = send_request(open_connection(cluster, "archive-1"), "GET", "/metrics", headers=headers)[
+        1
+    ].decode()
     assert 'obt_checkpoint_age_seconds{group="",node="sat-02",stream="model"} +Inf' in metrics
     assert not re.search(r'obt_at_risk_bytes.*"sat-03"', metrics)
 

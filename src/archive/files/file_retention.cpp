@@ -7,6 +7,7 @@
 
 #include "archive/status/status_text.h"
 #include "base/core/parallel_jobs.h"
+#include "base/security/stream_prefixes.h"
 
 namespace obt {
 namespace {
@@ -122,7 +123,8 @@ void append_group_tasks(const PublishedFiles& files, const GroupQuery& groups,
 }
 
 bool matches_member(const TransferStatus& member, const CatalogQuery& query) {
-  return matches_node_spelling(member, query.node_name) && query.matches_stream(member.stream);
+  return matches_node_spelling(member, query.node_name) && query.matches_stream(member.stream) &&
+         covers_name(query.stream_prefixes, find_group_member(member)->group);
 }
 
 // It accepts an outdated catalog. Unknown publications only keep more files, and confirm_kept_files() finds

@@ -1,5 +1,7 @@
 #include "archive/files/retention_policies.h"
 
+#include "base/security/stream_prefixes.h"
+
 namespace obt {
 
 void RetentionPolicies::read_new_records() {
@@ -33,7 +35,8 @@ const RetentionPolicy* RetentionTable::find_policy(const std::string& node_name,
        {group.empty() ? RetentionScope{node_name, stream} : RetentionScope{.group = group},
         RetentionScope{node_name, stream}, RetentionScope{"", stream}, RetentionScope{node_name},
         RetentionScope()}) {
-    if (const auto entry = policies_.find(scope); entry != policies_.end())
+    if (const auto entry = policies_.find(scope);
+        entry != policies_.end() && covers_name(entry->second.stream_prefixes, stream))
       return is_suspended(entry->second) ? nullptr : &entry->second;
   }
   return nullptr;

@@ -20,8 +20,10 @@ struct RetentionPolicy {
   std::uint64_t kept_count = 1;
   std::optional<Duration> minimum_age;
   std::uint64_t epoch = 0;  // In which it was set.
+  // Of the token that set it. A group's policy applies to no member in another stream.
+  std::vector<std::string> stream_prefixes;
 
-  OBT_FIELDS(kept_count, minimum_age, epoch)
+  OBT_FIELDS(kept_count, minimum_age, epoch, stream_prefixes)
 };
 
 // The policies at one position of the log.

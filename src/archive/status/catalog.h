@@ -63,7 +63,9 @@ class Catalog {
   // For other threads, and for start-up. They block, cover every status, and throw Error.
   std::optional<TransferStatus> read_status(const TransferId& id) const;
   bool has_deletion(const TransferId& id) const;
-  CatalogCounts count_statuses(const NodeNameFilter& filter) const;
+  // These two use only query.node_filter and query.stream_prefixes.
+  CatalogCounts count_statuses(const CatalogQuery& query) const;
+  std::uint64_t sum_single_copy_bytes(const CatalogQuery& query) const;
   void load_idempotency_key(const std::string& key) const;  // For find_by_idempotency_key().
   void visit_statuses(const Visitor& visitor,
                       CatalogQuery query = {}) const;  // `visitor` may call the catalog.

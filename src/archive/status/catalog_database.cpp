@@ -180,6 +180,21 @@ class CatalogDatabase::Connection {
     return categories;
   }
 
+  std::uint64_t count_covered_rows(std::uint64_t category, std::vector<std::string> stream_prefixes) {
+    std::ranges::sort(stream_prefixes);
+    std::uint64_t row_count = 0;
+    const std::string* counted_prefix = nullptr;
+    for (const std::string& prefix : stream_prefixes) {
+      if (counted_prefix != nullptr && prefix.starts_with(*counted_prefix)) continue;
+      counted_prefix = &prefix;
+      row_count += select_integer(
+          "SELECT count(*) FROM transfers INDEXED BY by_stream WHERE category = ? AND stream >= ? AND stream "
+          "< ?",
+          category, prefix, prefix + '\xff');  // No UTF-8 text has that byte.
+    }
+    return row_count;
+  }
+
   // Adds the category's matches to cursors_by_id, which keeps the query.limit highest ids.
   void merge_matches(std::uint64_t category, const CatalogQuery& query,
                      std::map<std::string, std::uint64_t>& cursors_by_id) {
@@ -465,15 +480,19 @@ std::uint64_t CatalogDatabase::read_position(const std::string& source) {
   });
 }
 
-std::pair<CatalogCounts, std::uint64_t> CatalogDatabase::read_counts(const NodeNameFilter& filter,
+std::pair<CatalogCounts, std::uint64_t> CatalogDatabase::read_counts(const CatalogQuery& query,
                                                                      const std::string& source) {
   return run_reader([&](Connection& connection) {
     CatalogCounts counts;
-    const auto rows = connection.select_rows("SELECT state, row_count, is_deleted, node FROM categories");
+    const auto rows =
+        connection.select_rows("SELECT state, row_count, is_deleted, node, category FROM categories");
     while (rows->executeStep()) {
-      if (filter && !filter(rows->getColumn(3).getString())) continue;
+      if (query.node_filter && !query.node_filter(rows->getColumn(3).getString())) continue;
       const auto state = static_cast<TransferState>(rows->getColumn(0).getInt());
-      const std::uint64_t row_count = rows->getColumn(1).getInt64();
+      const std::uint64_t row_count =
+          query.stream_prefixes.empty()
+              ? rows->getColumn(1).getInt64()
+              : connection.count_covered_rows(rows->getColumn(4).getInt64(), query.stream_prefixes);
       counts.by_state[state] += row_count;
       if (state == TransferState::kVisible && rows->getColumn(2).getInt() != 0)
         counts.deleted_count += row_count;

@@ -41,10 +41,9 @@ class CatalogDatabase {
   void apply_change(const CatalogChange& change);
 
   std::uint64_t read_position(const std::string& source);  // 0 if it was never set.
-  CatalogCounts read_counts() { return read_counts(nullptr, "").first; }
-  // With the position of `source` in the same transaction.
-  std::pair<CatalogCounts, std::uint64_t> read_counts(const NodeNameFilter& filter,
-                                                      const std::string& source);
+  CatalogCounts read_counts() { return read_counts({}, "").first; }
+  // By query.node_filter and query.stream_prefixes. With the position of `source` in the same transaction.
+  std::pair<CatalogCounts, std::uint64_t> read_counts(const CatalogQuery& query, const std::string& source);
   std::optional<TransferStatus> read_status(const TransferId& id);
   bool has_deletion(const TransferId& id);  // It can precede the transfer's row.
   std::optional<TransferStatus> read_by_idempotency_key(const std::string& key);

@@ -1,6 +1,7 @@
 #include "archive/status/catalog_query.h"
 
 #include "base/config/text_values.h"
+#include "base/security/stream_prefixes.h"
 
 namespace obt {
 namespace {
@@ -18,9 +19,7 @@ bool matches_search(const TransferStatus& status, const CatalogSearch& search) {
 }  // namespace
 
 bool CatalogQuery::matches_stream(std::string_view name) const {
-  const auto is_prefix = [&](const std::string& prefix) { return name.starts_with(prefix); };
-  return (stream.empty() || stream == name) &&
-         (stream_prefixes.empty() || std::ranges::any_of(stream_prefixes, is_prefix));
+  return (stream.empty() || stream == name) && covers_name(stream_prefixes, name);
 }
 
 bool matches_node_spelling(const TransferStatus& status, const std::string& node_name) {

@@ -401,18 +401,34 @@ bool Catalog::has_deletion(const TransferId& id) const {
   return is_deleted;
 }
 
-CatalogCounts Catalog::count_statuses(const NodeNameFilter& filter) const {
+std::uint64_t Catalog::sum_single_copy_bytes(const CatalogQuery& query) const {
+  const auto lock = acquire_lock();
+  std::uint64_t size_bytes = 0;
+  for (const auto& [id, status] : pending_statuses_) {
+    if (status.single_copy_bytes > 0 && matches_query(status, query)) size_bytes += status.single_copy_bytes;
+  }
+  return size_bytes;
+}
+
+CatalogCounts Catalog::count_statuses(const CatalogQuery& query) const {
   std::pair<CatalogCounts, std::uint64_t> stored;
   try {
-    run_on_database([&](CatalogDatabase& database) { stored = database.read_counts(filter, kSerialSource); });
+    run_on_database([&](CatalogDatabase& database) { stored = database.read_counts(query, kSerialSource); });
   } catch (const Error&) {  // Monitoring must work while the disk fails, which is a listed problem.
     stored = {};
   }
   CatalogCounts& counts = stored.first;
   const auto lock = acquire_lock();
-  for (const auto& [state, count] : count_pending_statuses(filter).by_state) counts.by_state[state] += count;
+  if (query.stream_prefixes.empty()) {
+    for (const auto& [state, count] : count_pending_statuses(query.node_filter).by_state)
+      counts.by_state[state] += count;
+  } else {  // The index of pending statuses is by node.
+    for (const auto& [id, status] : pending_statuses_) {
+      if (matches_query(status, query) && !published_ids_.contains(id)) ++counts.by_state[status.state];
+    }
+  }
   recent_statuses_.visit_records(stored.second, [&](const StatusRecord& record) {
-    if (!record.is_amendment && filter(record.status.node_name))
+    if (!record.is_amendment && matches_query(record.status, query))
       ++counts.by_state[get_reported_state(record.status)];
     return true;
   });

@@ -13,9 +13,13 @@ void append_statuses(std::vector<TransferStatus>& statuses, std::vector<Transfer
 }  // namespace
 
 TransferDigest create_transfer_digest(const Catalog& catalog, std::span<const std::string> node_names,
-                                      const NodeNameFilter& filter) {
-  TransferDigest digest{filter ? catalog.count_statuses(filter) : catalog.get_counts(),
-                        catalog.create_pending_digest(kDigestExampleCount, filter)};
+                                      const NodeNameFilter& filter,
+                                      const std::vector<std::string>& stream_prefixes) {
+  const CatalogQuery query{.stream_prefixes = stream_prefixes, .node_filter = filter};
+  TransferDigest digest{
+      filter || !stream_prefixes.empty() ? catalog.count_statuses(query) : catalog.get_counts(),
+      catalog.create_pending_digest(kDigestExampleCount, filter)};
+  if (!stream_prefixes.empty()) digest.pending.single_copy_bytes = catalog.sum_single_copy_bytes(query);
   if (digest.counts.by_state[TransferState::kRefused] == 0) return digest;
   const CatalogPage page = catalog.list_statuses(
       {.states = {TransferState::kRefused}, .limit = kDigestRefusalCount, .node_filter = filter});

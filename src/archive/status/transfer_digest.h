@@ -14,9 +14,10 @@ struct TransferDigest {
 };
 
 // node_names are the orbital nodes that `filter` selects. Blocks and throws Error. Its work does not depend
-// on the number of transfers.
+// on the number of transfers, unless stream_prefixes limit its counts and its single_copy_bytes.
 TransferDigest create_transfer_digest(const Catalog& catalog, std::span<const std::string> node_names,
-                                      const NodeNameFilter& filter = nullptr);
+                                      const NodeNameFilter& filter = nullptr,
+                                      const std::vector<std::string>& stream_prefixes = {});
 void merge_transfer_digest(TransferDigest& total, TransferDigest part);  // Of other nodes.
 
 }  // namespace obt

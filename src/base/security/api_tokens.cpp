@@ -9,6 +9,7 @@
 #include "base/core/block_io.h"
 #include "base/core/file_operations.h"
 #include "base/platform/file_identity.h"
+#include "base/security/stream_prefixes.h"
 
 namespace obt {
 namespace {
@@ -69,11 +70,7 @@ void write_into_new_inode(FileSystem& file_system, const Path& path, nlohmann::j
 
 }  // namespace
 
-bool ApiToken::covers_stream(std::string_view stream) const {
-  return !is_restricted() || std::ranges::any_of(stream_prefixes, [&](const std::string& prefix) {
-    return stream.starts_with(prefix);
-  });
-}
+bool ApiToken::covers_stream(std::string_view stream) const { return covers_name(stream_prefixes, stream); }
 
 TokenStore::TokenStore(FileSystem& file_system, Path path, const LegacyFileCheck& is_legacy_file_valid)
     : file_system_(file_system), path_(std::move(path)) {

@@ -36,6 +36,8 @@ struct PullRequest {
   // Of a standby's pull: the inbox keeps this many of its stream's files that have such a count. 0: all.
   std::uint32_t kept_file_count = 0;
   bool accepts_encoded_restore = false;  // Unused. Signatures of release 0.4.0 cover it.
+  // Of the token that requests a group's rank. They must cover the stream to which the archive resolves it.
+  std::vector<std::string> source_prefixes;
 
   bool operator==(const PullRequest&) const = default;
 };
@@ -101,7 +103,7 @@ struct Manifest {
              submitted_by, outcome.abandoned_by, outcome.is_superseded, pull.accepts_encoded_restore,
              pull.offered_base_origin, priority_version, outcome.final_time, outcome.refusal_code,
              outcome.refusal_text, pull.prefetch_bytes, outcome.neighbor_bytes, pull.kept_file_count,
-             encryption)
+             encryption, pull.source_prefixes)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, order.predecessor, order.is_first_since_boot,
                        name, content, deadline, if_infeasible, priority, revision, outcome.state,
                        outcome.sequence, signer, signature)

@@ -37,7 +37,8 @@ std::optional<RestorePath> parse_restore_request(const std::string& object) {
 std::string explain_unknown_push(const std::string& object) {
   if (object.starts_with(kGroupPrefix))
     return '"' + object +
-           "\" is no rank of a complete step; `obt ls groups/` on an archive node lists the steps";
+           "\" is no rank of a complete step in a stream that the token covers; `obt ls groups/` on an "
+           "archive node lists the steps";
   return '"' + object +
          "\" names no push; a restore is objects/NODE/STREAM/SEQUENCE or objects/NODE/STREAM/latest, and "
          "`obt ls` on an archive node lists the files";

@@ -34,7 +34,11 @@ Manifest TransferFactory::create_manifest(NodeId orbital_node, Direction directi
       .priority = submission.priority,
       .prefix_bytes = submission.prefix_bytes,
       .submitted_by = submission.token_name == kNodeTokenName ? "" : submission.token_name,
-      .pull = {.prefetch_bytes = submission.prefetch_bytes, .kept_file_count = submission.kept_file_count}};
+      .pull = {.prefetch_bytes = submission.prefetch_bytes,
+               .kept_file_count = submission.kept_file_count,
+               .source_prefixes = direction == Direction::kPull && submission.name.starts_with(kGroupPrefix)
+                                      ? submission.stream_prefixes
+                                      : std::vector<std::string>()}};
 }
 
 Manifest TransferFactory::create_data_set_manifest(NodeId orbital_node, const Submission& submission,

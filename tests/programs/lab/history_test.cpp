@@ -226,7 +226,7 @@ event action=wipe time=8 node=sat-1 duration=1
         if (context.get_time() < 25s) return;
         for (const NodeId gateway : context.cluster.list_nodes(Role::kArchive)) {
           nodes.at(gateway).get_engine().get_fleet_reader().collect_overview(
-              [&](RpcResult<FleetOverview> overview) {
+              {}, [&](RpcResult<FleetOverview> overview) {
                 failed_counts.insert(overview.reply.transfers.counts.by_state[TransferState::kFailed]);
               });
         }

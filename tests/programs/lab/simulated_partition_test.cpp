@@ -192,7 +192,7 @@ TEST_P(SimulatedPartitionTest, ListingWarnsWhileTwoGatewaysTakeThemselvesForTheO
   std::string overview_warning;
   actions.emplace_back(10s, last_gateway, [&](Engine& engine) {
     engine.get_fleet_reader().collect_overview(
-        [&](const RpcResult<FleetOverview>& result) { overview_warning = result.reply.warning; });
+        {}, [&](const RpcResult<FleetOverview>& result) { overview_warning = result.reply.warning; });
   });
   expect_all_visible();
   EXPECT_EQ(pages.at(0).warning, "");
@@ -237,7 +237,7 @@ TEST_P(SimulatedPartitionTest, BytesThatAreOnlyInOrbitHaveOneCopyAfterAGatewayRe
   std::vector<std::uint64_t> totals;
   for (const Duration time : {11s, 20s}) {
     actions.emplace_back(time, last_gateway, [&](Engine& engine) {
-      engine.get_fleet_reader().collect_overview([&](const RpcResult<FleetOverview>& result) {
+      engine.get_fleet_reader().collect_overview({}, [&](const RpcResult<FleetOverview>& result) {
         totals.push_back(result.reply.transfers.pending.single_copy_bytes);
       });
     });

@@ -143,7 +143,7 @@ TEST_P(SimulatedStoreFaultTest, IdleGatewaySoonReportsTheEndOfItsStoreOutage) {
     nodes.at(kArchive + 1)
         .get_engine()
         .get_fleet_reader()
-        .collect_overview([&, time = context.get_time()](const RpcResult<FleetOverview>& overview) {
+        .collect_overview({}, [&, time = context.get_time()](const RpcResult<FleetOverview>& overview) {
           for (const NodeSummary& summary : overview.reply.summaries) {
             for (const ProblemGroup& group : summary.problems) {
               if (group.kind == "store_unavailable") listed_times.insert(time);

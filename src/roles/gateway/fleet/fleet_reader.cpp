@@ -278,9 +278,11 @@ void FleetReader::add_page(Listing& listing, NodeId gateway, RpcResult<StatusPag
     listing.matches.erase(listing.matches.begin());
 }
 
-void FleetReader::collect_overview(const Callback<FleetOverview>& callback) {
+void FleetReader::collect_overview(const std::vector<std::string>& stream_prefixes,
+                                   const Callback<FleetOverview>& callback) {
   query_all_gateways<OverviewQuery>(
-      {}, [this, callback, start_time = context_.get_wall_time()](Results<OverviewQuery> results) {
+      {.stream_prefixes = stream_prefixes},
+      [this, callback, start_time = context_.get_wall_time()](Results<OverviewQuery> results) {
         FleetOverview overview;
         for (auto& [gateway, result] : results) {
           if (result.error && gateway == context_.self) return callback({{}, result.error});

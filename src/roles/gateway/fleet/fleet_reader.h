@@ -34,7 +34,8 @@ class FleetReader {
   void find_transfers(const TransferLookup& lookup, const Callback<TransferSearch>& callback);
   // A listing of files asks only other gateways. It is for a gateway that has yet to read the logs.
   void list_statuses(const CatalogQuery& query, ListingKind kind, const Callback<StatusPage>& callback);
-  void collect_overview(const Callback<FleetOverview>& callback);
+  void collect_overview(const std::vector<std::string>& stream_prefixes,
+                        const Callback<FleetOverview>& callback);
 
   // Sends `request` to this gateway and to each open one, with its `assignment`.
   template <typename Request>

@@ -194,11 +194,12 @@ void FleetResponder::handle_overview_query(const OverviewQuery& request,
   std::uint64_t waiting_count = 0;
   for (const NodeId node : assignment.nodes) {
     node_names.push_back(context_.get_name(node));
-    waiting_count += pulls_.count_waiting_pulls(node);
+    waiting_count += pulls_.count_waiting_pulls(node, request.stream_prefixes);
   }
   const auto read_digest = [this, overview, node_names, waiting_count,
+                            stream_prefixes = request.stream_prefixes,
                             filter = create_filter(assignment, assignment.is_requester)] {
-    overview->transfers = create_transfer_digest(catalog_, node_names, filter);
+    overview->transfers = create_transfer_digest(catalog_, node_names, filter, stream_prefixes);
     overview->transfers.counts.by_state[TransferState::kQueued] += waiting_count;
     return std::move(*overview);
   };

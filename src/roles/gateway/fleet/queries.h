@@ -104,8 +104,9 @@ struct OverviewQuery {
   static constexpr GatewayMethod kMethod = GatewayMethod::kOverview;
   using Reply = FleetOverview;
   NodeAssignment assignment;
+  std::vector<std::string> stream_prefixes;  // As in create_transfer_digest().
 
-  OBT_FIELDS(assignment)
+  OBT_FIELDS(assignment, stream_prefixes)
 };
 
 struct PendingPushQuery {

@@ -1,5 +1,6 @@
 #include "roles/gateway/pull/data_set_queue.h"
 
+#include "base/security/stream_prefixes.h"
 #include "custody/messaging/planned_rate.h"
 #include "custody/store/node_records.h"
 #include "format/plan/pass.h"
@@ -46,9 +47,12 @@ bool DataSetQueue::contains(const TransferId& data_set_id) const {
                              [&](const Entry& entry) { return entry.data_set->request.id == data_set_id; });
 }
 
-std::uint64_t DataSetQueue::count_waiting_pulls() const {
+std::uint64_t DataSetQueue::count_waiting_pulls(std::span<const std::string> stream_prefixes) const {
   std::uint64_t count = 0;
-  for (const Entry& entry : entries_) count += entry.data_set->indices.count_bytes();
+  for (const Entry& entry : entries_) {
+    if (covers_name(stream_prefixes, entry.data_set->request.stream))
+      count += entry.data_set->indices.count_bytes();
+  }
   return count;
 }
 

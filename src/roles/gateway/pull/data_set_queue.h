@@ -30,7 +30,7 @@ class DataSetQueue {
 
   bool empty() const { return entries_.empty(); }
   bool contains(const TransferId& data_set_id) const;
-  std::uint64_t count_waiting_pulls() const;
+  std::uint64_t count_waiting_pulls(std::span<const std::string> stream_prefixes) const;
   DataSetList list_data_sets() const;
   std::vector<DataSet> list_unlogged_data_sets(std::uint64_t epoch) const;
   // Makes the pull and its predecessors due. Returns false if no data set has the pull.

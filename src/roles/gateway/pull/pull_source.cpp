@@ -148,8 +148,11 @@ DataSetList PullSource::list_data_sets() const {
   return data_sets;
 }
 
-std::uint64_t PullSource::count_waiting_pulls(NodeId orbital_node) const {
-  return is_loaded(orbital_node) ? nodes_.at(orbital_node).issuer.get_data_sets().count_waiting_pulls() : 0;
+std::uint64_t PullSource::count_waiting_pulls(NodeId orbital_node,
+                                              std::span<const std::string> stream_prefixes) const {
+  return is_loaded(orbital_node)
+             ? nodes_.at(orbital_node).issuer.get_data_sets().count_waiting_pulls(stream_prefixes)
+             : 0;
 }
 
 void PullSource::request_ticket(NodeId orbital_node, const TransferId& id) {

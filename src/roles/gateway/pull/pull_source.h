@@ -31,7 +31,7 @@ class PullSource final : private TicketListener {
   void record_refusal(TransferStatus refusal);
   DataSetList list_data_sets() const;  // Those with pulls that have no ticket yet.
   ShardListStore& get_shard_lists() const { return shard_lists_; }
-  std::uint64_t count_waiting_pulls(NodeId orbital_node) const;
+  std::uint64_t count_waiting_pulls(NodeId orbital_node, std::span<const std::string> stream_prefixes) const;
   void request_ticket(NodeId orbital_node, const TransferId& id);  // For such a pull.
   void abandon_predecessors(const CustodyEntry& entry);
   std::optional<AbandonedPrefix> find_abandoned_prefix(const TransferId& id) const {

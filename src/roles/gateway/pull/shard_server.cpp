@@ -4,6 +4,7 @@
 
 #include "archive/shards/shard_recompression.h"
 #include "archive/shards/shard_store.h"
+#include "base/security/stream_prefixes.h"
 #include "format/manifest/payload_secrets.h"
 #include "roles/common/transfer_factory.h"
 
@@ -36,6 +37,10 @@ bool is_shard_lost(const Error& error) {
 std::optional<Sha256Digest> find_base_digest(const IssuedTicket& ticket) {
   if (ticket.payload_plan && ticket.payload_plan->base) return ticket.payload_plan->base->file.sha256;
   return ticket.content->base ? std::optional(ticket.content->base->sha256) : std::nullopt;
+}
+
+bool is_source_covered(const Manifest& request, const Content& file) {
+  return covers_name(request.pull.source_prefixes, get_access_name(file.get_origin()));
 }
 
 std::optional<PlannedPull> find_planned_pull(const IssuedTicket& ticket) {
@@ -140,6 +145,7 @@ std::optional<Content> ShardServer::find_content(const Manifest& request) const 
   try {
     if (const std::optional<RestorePath> path = parse_restore_request(request.name)) {
       std::optional<Content> file = find_published_push(get_published_files(), *path);
+      if (file && !is_source_covered(request, *file)) return std::nullopt;
       if (file || !path->step_rank) return file;  // Release 0.4.0 stored shards with a rank's path.
     }
     return find_shard(get_object_store(), request.name, summaries_.get_payload_version(request.orbital_node));
@@ -436,7 +442,10 @@ void ShardServer::run_lookup(const Manifest& request, Lookup& lookup) const {
   }
   lookup.content = request.content ? request.content : find_content(request);
   const std::optional<RestorePath> path = parse_restore_request(request.name);
-  if (!lookup.content && path && get_published_files().is_unknown_push(*path))
+  if (lookup.content || !path) return;
+  const std::optional<Content> file =
+      request.pull.source_prefixes.empty() ? std::nullopt : find_published_push(get_published_files(), *path);
+  if (file ? !is_source_covered(request, *file) : get_published_files().is_unknown_push(*path))
     lookup.state = LookupState::kUnknownPush;
 }
 
