@@ -29,7 +29,8 @@ def list_pushed_names(training):
 def test_pushes_each_step_once_in_order_whatever_its_times_and_without_its_state_file(training):
     for name, time_s in (("step-9", 3000), ("step-10", 2000), ("step-11", 4e9)):
         save_marked(training, name)
-        os.utime(training.path / name / "DONE", (time_s, time_s))
+        for path in (training.path / name).iterdir():
+            os.utime(path, (time_s, time_s))
     training.write_files("step-12", {"model.pt": TORCH_BYTES})
     (training.path / "latest").symlink_to("step-11")
     assert training.watch_once(*MARKER) == ["step-9", "step-10", "step-11"]
@@ -158,6 +159,7 @@ def test_temporary_names_open_files_and_partial_copies_wait(training):
     (path / ".optimizer.pt.Ab12Cd").touch()
     assert training.watch_once(*MARKER) == []
     (path / ".optimizer.pt.Ab12Cd").unlink()
+    training.write_files("step-5", {"DONE": b""})
     assert training.watch_once(*MARKER) == ["step-5"]
 
 
@@ -177,12 +179,12 @@ def test_hugging_face_checkpoint_needs_every_shard_and_rank_and_a_final_model_is
     training.write_files("run-1/checkpoint-500", whole)
     for name, content in whole.items():
         path = training.path / "run-1/checkpoint-500" / name
-        path.write_bytes(content[:-1])
+        training.write_files("run-1/checkpoint-500", whole | {name: content[:-1]})
         assert training.watch_once(*HUGGING_FACE) == []
         path.unlink()
         if not name.endswith("index.json"):
             assert training.watch_once(*HUGGING_FACE, expected_status=None) == []
-        path.write_bytes(content)
+        training.write_files("run-1/checkpoint-500", whole)
     assert training.watch_once(*HUGGING_FACE) == ["run-1--checkpoint-500"]
     for prefix in ("", "run-1"):
         training.write_files(prefix, {"model.safetensors": SAFETENSORS_BYTES})
@@ -198,6 +200,7 @@ def test_hugging_face_copy_that_began_with_its_marker_needs_what_its_arguments_p
     training.write_files(
         "checkpoint-5", {"trainer_state.json": b"{}", "model.safetensors": SAFETENSORS_BYTES}
     )
+    os.utime(training.path / "checkpoint-5/trainer_state.json", (4e9, 4e9))  # The copy preserves the times.
     files = {"training_args.bin": create_torch_bytes(save_only_model=is_model_only)}
     if not is_model_only:
         files |= dict.fromkeys(("rng_state.pth", "scheduler.pt", "optimizer.pt"), TORCH_BYTES)
@@ -228,7 +231,7 @@ def test_save_that_is_deleted_before_it_is_seen_whole_is_named(training):
 def test_numbered_shards_need_no_index(training):
     training.write_files("step-1", {"model-00002-of-00002.safetensors": SAFETENSORS_BYTES, "DONE": b""})
     assert training.watch_once(*MARKER) == []
-    training.write_files("step-1", {"model-00001-of-00002.safetensors": SAFETENSORS_BYTES})
+    training.write_files("step-1", {"model-00001-of-00002.safetensors": SAFETENSORS_BYTES, "DONE": b""})
     assert training.watch_once(*MARKER) == ["step-1"]
 
 

@@ -68,7 +68,9 @@ def test_exactly_the_finished_saves_are_archived_whole_once_and_in_order(trainin
             if file_name == TRACKER:
                 finished_saves.extend(untracked_saves)
                 untracked_saves.clear()
-            os.utime(training.path / name / file_name, (0, generator.uniform(0, 4e9)))
+            # A copy preserves the times, so the marker's is the latest.
+            is_marker = file_name in (".metadata", "trainer_state.json", TRACKER)
+            os.utime(training.path / name / file_name, (0, generator.uniform(0, 2e9) + 2e9 * is_marker))
             time.sleep(generator.choice([0, 0, 0.03]))
         finished_saves.append((name, tree))
 

@@ -2,8 +2,10 @@
 
 import io
 import json
+import os
 import pickle
 import struct
+import time
 import zipfile
 from contextlib import contextmanager
 from pathlib import Path
@@ -39,8 +41,11 @@ class TrainingDirectory:
         self.stream = "s"
 
     def write_files(self, prefix, contents):
+        """The files of one call have one mtime, and those of a later call a later one."""
+        time_ns = time.time_ns()
         for name, content in contents.items():
             write_random_file(self.path / prefix / name, 0).write_bytes(content)
+            os.utime(self.path / prefix / name, ns=(time_ns, time_ns))
 
     def watch_once(self, *arguments, **options):
         """Returns the names that were pushed."""

@@ -44,7 +44,7 @@ ExitStatus Drainer::finish_draining(Duration timeout) {
     if (result == CheckpointOutbox::DrainResult::kEmpty) return ExitStatus::kSuccess;
     if (result == CheckpointOutbox::DrainResult::kLocked) std::this_thread::sleep_for(kOutboxPollInterval);
     if (result) continue;
-    if (!outbox_.supersede_entries(options_.keep_latest).empty()) continue;
+    if (!outbox_.supersede_entries(keep_latest_).empty()) continue;
     if (failure_->status == ExitStatus::kAbandonedOrFailed || std::chrono::steady_clock::now() >= deadline)
       return failure_->status;
     std::this_thread::sleep_until(std::min(deadline, failure_->retry_time));
@@ -55,8 +55,7 @@ std::optional<CheckpointOutbox::DrainResult> Drainer::drain_entry() {
   const MonotonicTime start_time = std::chrono::steady_clock::now();
   try {
     // Otherwise the node applies keep_latest, and only to pushes that have not started.
-    if (failure_ && options_.keep_latest > 0 && failure_->index > 0)
-      outbox_.supersede_entries(options_.keep_latest);
+    if (failure_ && keep_latest_ > 0 && failure_->index > 0) outbox_.supersede_entries(keep_latest_);
     if (failure_ && failure_->is_node_unavailable) outbox_.copy_reused_links();
     const CheckpointOutbox::DrainResult result =
         outbox_.drain_first_entry(std::bind_front(&Drainer::push_entry, this));
@@ -73,6 +72,7 @@ void Drainer::push_entry(const OutboxEntry& entry, const Upload* upload) {
     return fmt::print(stderr, "obt: {} is not pushed: {}\n", describe_entry(entry),
                       explain_entry_state(entry));
   Submission submission = options_.create_submission();
+  submission.keep_latest = keep_latest_;
   submission.idempotency_key = entry.record.idempotency_key;
   submission.group_member = entry.record.group_member;
   reject_keep_latest(submission.group_member, submission.keep_latest);

@@ -1,6 +1,8 @@
 // Pushes the entries of an outbox to a node in order, and reports what prevents that.
 #pragma once
 
+#include <atomic>
+
 #include "programs/cli/outbox/outbox.h"
 #include "programs/cli/submission_options.h"
 
@@ -15,6 +17,7 @@ class Drainer {
   // Waits for running commits, and retries a failure other than a damaged entry for `timeout`. Returns
   // kSuccess only if the outbox is empty.
   ExitStatus finish_draining(Duration timeout);
+  void set_keep_latest(std::uint32_t entry_count) { keep_latest_ = entry_count; }  // From any thread.
 
  private:
   struct Failure {
@@ -34,6 +37,7 @@ class Drainer {
   ClientSession& session_;
   const SubmissionOptions& options_;
   CheckpointOutbox& outbox_;
+  std::atomic<std::uint32_t> keep_latest_ = options_.keep_latest;
   std::optional<Failure> failure_;
 };
 

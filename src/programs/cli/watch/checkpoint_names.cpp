@@ -57,6 +57,13 @@ bool has_weights_extension(const Path& path) {
                                     "*.pt", "*.pth", "*.safetensors"});
 }
 
+bool is_log_file(const Path& path) { return matches_any_pattern(path, {"*.log", "events.out.tfevents.*"}); }
+
+bool is_part_name(const std::string& name) {
+  static const std::regex pattern(R"((\D|(rank|stage|fp|bf)[-_]?\d+)+)", std::regex::icase);
+  return regex_match(name, pattern);
+}
+
 bool has_temporary_name(const Path& path) {
   if (path.filename() == "tmp_trainer") return false;  // A default output directory of Hugging Face.
   // Python's tempfile appends eight characters to "tmp".

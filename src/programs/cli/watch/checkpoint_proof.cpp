@@ -1,5 +1,7 @@
 #include "programs/cli/watch/checkpoint_proof.h"
 
+#include <sys/stat.h>
+
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <ranges>
@@ -42,26 +44,6 @@ std::uint64_t read_rank_count(const CheckpointFiles& files, const Path& director
   return 0;
 }
 
-// Hugging Face and DeepSpeed let rank 0 write the marker without waiting for the other ranks.
-Verdict check_rank_files(const CheckpointFiles& files) {
-  for (const RankFamily& family : kRankFamilies) {
-    std::map<Path, std::uint64_t> counts;  // By directory.
-    for (const auto& [path, entry] : files.entries)
-      if (matches_any_pattern(path, {family.pattern})) ++counts[path.parent_path()];
-    for (const auto& [directory, count] : counts) {
-      const std::uint64_t rank_count = read_rank_count(files, directory, family);
-      if (rank_count == 0)
-        return {Verdict::kUnproven, fmt::format("no file says how many ranks write {}", family.pattern)};
-      if (count != rank_count)
-        return {count < rank_count ? Verdict::kUnfinished : Verdict::kUnproven,
-                fmt::format("it has {} files {} for {} ranks", count, family.pattern, rank_count)};
-    }
-  }
-  if (files.count_files({"expp_rank_*"}) > 0 && files.count_files({"*zero_pp_rank_*_optim_states.pt"}) == 0)
-    return {Verdict::kUnproven, "no file says how many ranks write expp_rank_*"};
-  return {};
-}
-
 // The names of the files that DCP's pickle lists, which are plain text in it.
 std::set<std::string> list_dcp_files(const std::string& metadata) {
   constexpr std::string_view kExtension = ".distcp";
@@ -89,6 +71,9 @@ Verdict check_named_files(const CheckpointFiles& files, const Path& path) {
       if (!has_content(name))
         return {Verdict::kUnproven, fmt::format("it lacks {}, which may be on another rank's disk", name)};
     }
+    return check_write_order(files, files.root / path, [&](const Path& file) {
+      return file.parent_path() == path.parent_path() && file.extension() == ".distcp";
+    });
   } else if (path.extension() == ".distcp" && !files.entries.contains(path.parent_path() / ".metadata")) {
     return {Verdict::kUnfinished, "it lacks " + (path.parent_path() / ".metadata").string()};
   } else if (matches_any_pattern(path, {"*model*.index.json"})) {
@@ -104,6 +89,19 @@ Verdict check_named_files(const CheckpointFiles& files, const Path& path) {
       return {Verdict::kUnfinished, "it lacks shards like " + path.string()};
   }
   return {};
+}
+
+// A copy writes its files in any order, and ends with a rename. That changes only the directory's ctime.
+bool was_renamed_after(const Path& directory, const Path& file) {
+  const auto read_status = [](const Path& path) {
+    struct stat status {};
+    check_system_call(stat(path.c_str(), &status), "read the status of " + path.string());
+    return status;
+  };
+  const auto to_pair = [](const timespec& time) { return std::pair(time.tv_sec, time.tv_nsec); };
+  const struct stat status = read_status(directory);
+  return to_pair(status.st_ctim) > to_pair(status.st_mtim) &&
+         to_pair(status.st_ctim) >= to_pair(read_status(file).st_mtim);
 }
 
 // The format has no signature, so the whole file is parsed. A checkpoint is a small map.
@@ -142,6 +140,38 @@ CheckpointFiles::CheckpointFiles(const Path& path)
 std::size_t CheckpointFiles::count_files(std::initializer_list<const char*> patterns) const {
   return std::ranges::count_if(entries,
                                [&](const auto& entry) { return matches_any_pattern(entry.first, patterns); });
+}
+
+// Hugging Face and DeepSpeed let rank 0 write the marker without waiting for the other ranks.
+Verdict check_rank_files(const CheckpointFiles& files) {
+  for (const RankFamily& family : kRankFamilies) {
+    std::map<Path, std::uint64_t> counts;  // By directory.
+    for (const auto& [path, entry] : files.entries)
+      if (matches_any_pattern(path, {family.pattern})) ++counts[path.parent_path()];
+    for (const auto& [directory, count] : counts) {
+      const std::uint64_t rank_count = read_rank_count(files, directory, family);
+      if (rank_count == 0)
+        return {Verdict::kUnproven, fmt::format("no file says how many ranks write {}", family.pattern)};
+      if (count != rank_count)
+        return {count < rank_count ? Verdict::kUnfinished : Verdict::kUnproven,
+                fmt::format("it has {} files {} for {} ranks", count, family.pattern, rank_count)};
+    }
+  }
+  if (files.count_files({"expp_rank_*"}) > 0 && files.count_files({"*zero_pp_rank_*_optim_states.pt"}) == 0)
+    return {Verdict::kUnproven, "no file says how many ranks write expp_rank_*"};
+  return {};
+}
+
+Verdict check_write_order(const CheckpointFiles& files, const Path& marker_path,
+                          const FileFilter& precedes_marker) {
+  const auto marker_time = last_write_time(marker_path);
+  for (const auto& [path, entry] : files.entries) {
+    if (precedes_marker(path) && last_write_time(files.root / path) > marker_time &&
+        !was_renamed_after(files.root, files.root / path))
+      return {Verdict::kUnproven,
+              fmt::format("{} was written after {}", path.string(), marker_path.filename().string())};
+  }
+  return {};
 }
 
 Verdict check_files(const CheckpointFiles& files) {

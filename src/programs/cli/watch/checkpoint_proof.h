@@ -1,4 +1,4 @@
-// Decides from content alone whether a checkpoint is whole.
+// Decides whether a checkpoint is whole. A timestamp may refuse one, but proves nothing.
 #pragma once
 
 #include "format/content/tar_packer.h"
@@ -29,5 +29,11 @@ struct CheckpointFiles {
 // Checks that no file is open for writing or truncated, and that every file exists that an index or a rank
 // count names. A directory also needs its layout's marker.
 Verdict check_files(const CheckpointFiles& files);
+Verdict check_rank_files(const CheckpointFiles& files);  // A part of check_files().
+
+using FileFilter = std::function<bool(const Path&)>;  // Of a path below CheckpointFiles::root.
+// Refuses a selected file that was written after marker_path, as by a restarted job or an interrupted copy.
+Verdict check_write_order(const CheckpointFiles& files, const Path& marker_path,
+                          const FileFilter& precedes_marker);
 
 }  // namespace obt

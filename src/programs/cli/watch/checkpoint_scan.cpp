@@ -56,6 +56,25 @@ class Scanner {
     checkpoints.push_back({directory_name, directory, step, {}, explain_other_weights(*other_weights, step)});
   }
 
+  // Empty unless `directory` is named after a step, and its subdirectories are the parts of that step.
+  std::set<std::string> list_part_names(const Path& directory) const {
+    const std::optional<Step> step = parse_step(directory.filename());
+    if (!is_recursive_ || !step || !step->is_labeled) return {};
+    std::set<std::string> names;
+    bool has_checkpoint = false;
+    for (const Path& path : std::filesystem::directory_iterator(directory)) {
+      if (!is_directory(path) || has_temporary_name(path)) continue;
+      const bool is_checkpoint = layout_.is_checkpoint(path);
+      if (!is_checkpoint &&
+          !std::any_of(std::filesystem::recursive_directory_iterator(path), {}, has_weights_extension))
+        continue;
+      if (!is_part_name(path.filename())) return {};
+      has_checkpoint |= is_checkpoint;
+      names.insert(path.filename());
+    }
+    return has_checkpoint ? names : std::set<std::string>();
+  }
+
   // Returns false for a file that is no checkpoint.
   bool add_path(const Path& path, const std::string& name) try {
     const bool is_checkpoint = layout_.is_checkpoint(path);
@@ -68,6 +87,13 @@ class Scanner {
     if (is_checkpoint) {
       CheckpointFiles files(path);
       checkpoints.push_back({name, path, parse_step(name), std::move(files)});
+    } else if (std::set<std::string> part_names = list_part_names(path); !part_names.empty()) {
+      CheckpointFiles files(path);
+      checkpoints.push_back({.name = name,
+                             .path = path,
+                             .step = parse_step(name),
+                             .files = std::move(files),
+                             .part_names = std::move(part_names)});
     } else {
       add_children(path, name);
     }

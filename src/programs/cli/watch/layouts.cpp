@@ -35,7 +35,14 @@ Verdict check_trainer_marker(const CheckpointFiles& files) {
   if (!(has_optimizer && has_scheduler && files.count_files({"rng_state*"}) > 0) &&
       !std::regex_search(read_file("training_args.bin"), model_only_pattern))
     return require_file(false, "the optimizer, the scheduler or the random state");
-  return require_file(files.count_files({"*.safetensors", "*model*", "*.distcp"}) > 0, "the model's weights");
+  if (files.count_files({"*.safetensors", "*model*", "*.distcp"}) == 0)
+    return require_file(false, "the model's weights");
+  // Other ranks and callbacks may write their files later.
+  return check_write_order(files, files.root / "trainer_state.json", [](const Path& path) {
+    return !path.has_parent_path() &&
+           matches_any_pattern(path, {"model*.safetensors", "pytorch_model*.bin", "adapter_model.*",
+                                      "optimizer.pt", "scheduler.pt"});
+  });
 }
 
 // A CheckpointManager commits the run's metadata like a step.
@@ -103,7 +110,12 @@ Verdict check_tracker(const Path& tracker_name, const CheckpointFiles& files) {
   const std::string tag = read_tag(directory / tracker_name);
   const int order = compare_with_tag(files.root.filename(), tag);
   const bool has_rank_count = files.count_files({"*.distcp", "*zero_pp_rank_*_optim_states.pt"}) > 0;
-  if (order == 0 || (order < 0 && has_rank_count)) return {};
+  // Only DeepSpeed's ranks may finish after the tracker's write, and their number is recorded.
+  if (order == 0)
+    return check_write_order(files, directory / tracker_name, [](const Path& path) {
+      return !is_log_file(path) && !matches_any_pattern(path, {"*_states.pt", "zero_to_fp32.py"});
+    });
+  if (order < 0 && has_rank_count) return {};
   if (order > 0) {
     const bool may_be_whole = !tag.empty() && has_rank_count && check_files(files).kind == Verdict::kWhole;
     return {may_be_whole ? Verdict::kUnproven : Verdict::kUnfinished,
@@ -132,7 +144,12 @@ Layout create_pattern_layout(const std::string& pattern) {
 }
 
 Layout create_marker_layout(const Path& marker) {
-  return {[marker](const Path& path) { return exists(path / marker); }};
+  return {.is_checkpoint = [marker](const Path& path) { return exists(path / marker); },
+          .check_marker =
+              [marker](const CheckpointFiles& files) {
+                return check_write_order(files, files.root / marker, std::not_fn(is_log_file));
+              },
+          .marker = marker};
 }
 
 Layout create_tracker_layout(const Path& tracker_name) {

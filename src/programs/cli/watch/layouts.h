@@ -11,6 +11,7 @@ struct Layout {
     return Verdict();
   };
   bool excludes_other_weights = false;  // The user has chosen which files are checkpoints.
+  Path marker;                          // Of `--marker NAME`, which ends every file of a save.
 };
 
 Layout create_pattern_layout(const std::string& pattern);

@@ -75,7 +75,7 @@ ExitStatus watch_job_directory(ClientSession& session, const WatchOptions& optio
   CheckpointOutbox outbox(file_system, settings.state_path.string() + ".outbox",
                           CheckpointOutbox::Mode::kCreateIfMissing);
   Drainer drainer(session, settings.submission, outbox);
-  Watcher watcher(session, settings, outbox);
+  Watcher watcher(session, settings, outbox, drainer);
   if (!options.runs_once) {
     settings.unfinished_report_delay = 5s;
     watch_continuously(options, watcher, drainer);

@@ -10,6 +10,7 @@
 #include "format/manifest/hash_chain.h"
 #include "migration/legacy_watch_state.h"
 #include "programs/cli/source_version.h"
+#include "programs/cli/watch/series_proof.h"
 
 namespace obt {
 namespace {
@@ -26,15 +27,19 @@ std::set<std::uint64_t> compute_stamps(const std::map<Path, TarEntry>& entries) 
   return stamps;
 }
 
-// The weights files that no index or rank count names.
-std::set<Path> list_unindexed_files(const CheckpointFiles& files) {
-  std::set<Path> paths;
-  for (const auto& [path, entry] : files.entries) {
-    if (has_weights_extension(path) &&
-        !matches_any_pattern(path, {"*.distcp", "*_states.pt", "rng_state*", "*-of-*"}))
-      paths.insert(path);
-  }
-  return paths;
+// The first step of a series is committed before anything shows how many parts it will have.
+bool has_gained_parts(const Checkpoint& checkpoint, const WatchRecord& record) {
+  return !record.part_names.empty() && checkpoint.part_names.size() > record.part_names.size() &&
+         std::ranges::includes(compute_stamps(checkpoint.files->entries), record.stamps);
+}
+
+// Release 0.5.0 pushed each part by itself.
+bool has_records_of_parts(const Checkpoint& checkpoint, std::span<const WatchRecord> records) {
+  return !checkpoint.part_names.empty() &&
+         std::ranges::all_of(checkpoint.part_names, [&](const std::string& name) {
+           return std::ranges::count(records, checkpoint.name + std::string(kPathSeparator) + name,
+                                     &WatchRecord::name) > 0;
+         });
 }
 
 }  // namespace
@@ -45,6 +50,7 @@ ScanOutcome Watcher::commit_checkpoints() {
   if (lock) check_system_call(flock(lock->get(), LOCK_EX), "lock the state file");
   checkpoints_ = scan_checkpoints(settings_.directory, settings_.layout, settings_.is_recursive);
   load_state();
+  drainer_.set_keep_latest(count_kept_files());
   const auto is_deleted = [&](const auto& entry) {
     return std::ranges::count(checkpoints_, entry.first, &Checkpoint::name) == 0;
   };
@@ -59,7 +65,9 @@ ScanOutcome Watcher::commit_checkpoints() {
   for (Checkpoint& checkpoint : std::views::reverse(checkpoints_)) {
     try {
       const auto record = std::ranges::find(records_, checkpoint.name, &WatchRecord::name);
-      if (record != records_.end() && matches_record(checkpoint, *record)) continue;
+      if (record != records_.end() ? matches_record(checkpoint, *record)
+                                   : has_records_of_parts(checkpoint, records_))
+        continue;
       if (checkpoint.files) checkpoint.verdict = check_name(checkpoint);
       if (checkpoint.verdict.kind == Verdict::kWhole) checkpoint.verdict = check_content(checkpoint);
     } catch (const std::runtime_error& error) {
@@ -118,9 +126,10 @@ void Watcher::load_state() {
   read_text_lines(settings_.state_path, [&](std::string_view line, std::size_t line_number) {
     if (line_number == 1 && line == kStateHeader) return;
     const Json fields = Json::parse(line, nullptr, /*allow_exceptions=*/false);
-    if (!fields.is_array() || fields.size() != 4)
+    if (!fields.is_array() || fields.size() < 4)
       throw Error(ErrorCode::kMalformedData, "not a line of '{}'", kStateHeader);
     records_.push_back({fields[0], fields[1], fields[2], fields[3]});
+    if (fields.size() > 4) fields[4].get_to(records_.back().part_names);
   });
 }
 
@@ -143,8 +152,9 @@ void Watcher::convert_legacy_state() {
 void Watcher::save_state() const {
   std::string text = fmt::format("{}\n", kStateHeader);
   for (const WatchRecord& record : records_)
-    text +=
-        Json::array({record.name, record.size_bytes, record.crc64, record.stamps}).dump(-1, ' ', true) + '\n';
+    text += Json::array({record.name, record.size_bytes, record.crc64, record.stamps, record.part_names})
+                .dump(-1, ' ', true) +
+            '\n';
   replace_file_durably(outbox_.get_file_system(), settings_.state_path, as_bytes(text));
 }
 
@@ -179,7 +189,8 @@ bool Watcher::is_behind_last_commit(const Checkpoint& checkpoint) const {
 // An equal step is allowed, because one save may consist of model-5.pt and optimizer-5.pt.
 Verdict Watcher::check_name(const Checkpoint& checkpoint) {
   if (!checkpoint.step) return {Verdict::kUnproven, "its name has no step, so it may be reused"};
-  if (std::ranges::count(records_, checkpoint.name, &WatchRecord::name) > 0)
+  if (const auto record = std::ranges::find(records_, checkpoint.name, &WatchRecord::name);
+      record != records_.end() && !has_gained_parts(checkpoint, *record))
     return {Verdict::kUnproven, "its files have changed since this name was pushed"};
   if (is_behind_last_commit(checkpoint))
     return {Verdict::kUnproven, "a higher step is already pushed (give a new job its own stream)"};
@@ -191,24 +202,31 @@ Verdict Watcher::check_name(const Checkpoint& checkpoint) {
 }
 
 Verdict Watcher::check_content(const Checkpoint& checkpoint) const {
-  Verdict verdict = settings_.layout.check_marker(*checkpoint.files);
-  if (verdict.kind == Verdict::kWhole) verdict = check_files(*checkpoint.files);
-  if (verdict.kind != Verdict::kWhole || !checkpoint.files->is_directory) return verdict;
-  // A rotation deletes files in any order, and a copy creates them in any order, so a marker can be there
-  // without them. Then it has only a part of the files that each other checkpoint of its series has.
-  const std::set<Path> paths = list_unindexed_files(*checkpoint.files);
-  for (const Checkpoint& other : checkpoints_) {
-    if (&other == &checkpoint || !other.files || !other.step || other.step->run != checkpoint.step->run ||
-        mask_numbers(other.name) != mask_numbers(checkpoint.name) ||
-        settings_.layout.check_marker(*other.files).kind != Verdict::kWhole)
-      continue;
-    const std::set<Path> other_paths = list_unindexed_files(*other.files);
-    if (other_paths == paths || !std::ranges::includes(other_paths, paths)) return {};
-    const Path missing_path = *std::ranges::mismatch(other_paths, paths).in1;
-    verdict = {Verdict::kUnproven,
-               fmt::format("it lacks {}, which {} has", missing_path.string(), other.name)};
+  constexpr std::size_t kComparedCommitCount = 3;
+  PartNamesByStep committed_parts;
+  for (const WatchRecord& record : std::views::reverse(records_)) {
+    if (checkpoint.part_names.empty() || committed_parts.size() == kComparedCommitCount) break;
+    if (is_same_series(checkpoint, record.name, record.step))
+      committed_parts[record.name] = record.part_names;
   }
-  return verdict;
+  return check_checkpoint(checkpoint, checkpoints_, settings_.layout, std::move(committed_parts));
+}
+
+// A step may consist of model-5.pt and optimizer-5.pt, and the first file of the next must not supersede
+// them.
+std::uint32_t Watcher::count_kept_files() const {
+  constexpr std::size_t kCountedCommitCount = 64;
+  if (settings_.submission.keep_latest == 0) return 0;
+  std::map<std::pair<std::string, std::vector<std::uint64_t>>, std::set<std::string>> names_by_step;
+  for (const Checkpoint& checkpoint : checkpoints_)
+    if (checkpoint.files && checkpoint.step)
+      names_by_step[{checkpoint.step->run, checkpoint.step->numbers}].insert(checkpoint.name);
+  for (const WatchRecord& record : std::views::reverse(records_) | std::views::take(kCountedCommitCount))
+    if (record.step) names_by_step[{record.step->run, record.step->numbers}].insert(record.name);
+  std::size_t file_count = 1;
+  for (const auto& [step, names] : names_by_step) file_count = std::max(file_count, names.size());
+  return std::min<std::uint64_t>((settings_.submission.keep_latest + std::uint64_t{1}) * file_count - 1,
+                                 UINT32_MAX);
 }
 
 bool Watcher::is_overtaken(const Checkpoint& checkpoint) const {
@@ -233,12 +251,14 @@ bool Watcher::commit_checkpoint(const Checkpoint& checkpoint) {
   };
   outbox_.create_if_missing();
   std::optional<OutboxEntry> entry = try_commit(outbox_, request);
-  if (!entry) request.keep_latest = settings_.submission.keep_latest;  // Only a full outbox supersedes.
+  if (!entry) request.keep_latest = count_kept_files();  // Only a full outbox supersedes.
   if (request.keep_latest > 0) entry = try_commit(outbox_, request);
   if (!entry) return false;
   for (WatchRecord& record : records_)
     if (std::ranges::count(checkpoints_, record.name, &Checkpoint::name) == 0) record.stamps.clear();
-  records_.push_back({checkpoint.name, entry->record.size_bytes, entry->record.crc64, stamps});
+  std::erase_if(records_, [&](const WatchRecord& record) { return record.name == checkpoint.name; });
+  records_.push_back(
+      {checkpoint.name, entry->record.size_bytes, entry->record.crc64, stamps, checkpoint.part_names});
   save_state();
   outbox_.supersede_entries(request.keep_latest);
   return true;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "programs/cli/outbox/commit.h"
+#include "programs/cli/outbox/drainer.h"
 #include "programs/cli/submission_options.h"
 #include "programs/cli/watch/checkpoint_scan.h"
 
@@ -14,6 +15,7 @@ struct WatchRecord {
   std::uint64_t crc64 = 0;       // 0 if an earlier release pushed it.
   // One hash of path, size and mtime for each file. They only spare reading the files again for crc64.
   std::set<std::uint64_t> stamps;
+  std::set<std::string> part_names;  // As in Checkpoint.
   std::optional<Step> step = parse_step(name);
 };
 
@@ -36,8 +38,11 @@ struct ScanOutcome {
 
 class Watcher {
  public:
-  Watcher(const ClientSession& session, const WatcherSettings& settings, CheckpointOutbox& outbox)
-      : client_(session.cluster, session.node), settings_(settings), outbox_(outbox) {}
+  Watcher(const ClientSession& session, const WatcherSettings& settings, CheckpointOutbox& outbox,
+          Drainer& drainer)
+      : client_(session.cluster, session.node), settings_(settings), outbox_(outbox), drainer_(drainer) {
+    drainer_.set_keep_latest(0);  // Until a scan has shown how many files a step has.
+  }
 
   ScanOutcome commit_checkpoints();  // Several processes may share the state file.
 
@@ -54,6 +59,7 @@ class Watcher {
   bool matches_record(const Checkpoint& checkpoint, const WatchRecord& record);
   bool has_content_of(const Checkpoint& checkpoint, const WatchRecord& record);
   bool is_behind_last_commit(const Checkpoint& checkpoint) const;  // Requires a step, as is_overtaken() does.
+  std::uint32_t count_kept_files() const;
   Verdict check_name(const Checkpoint& checkpoint);
   Verdict check_content(const Checkpoint& checkpoint) const;
   bool is_overtaken(const Checkpoint& checkpoint) const;
@@ -63,6 +69,7 @@ class Watcher {
   ApiClient client_;
   const WatcherSettings& settings_;
   CheckpointOutbox& outbox_;
+  Drainer& drainer_;
   std::vector<Checkpoint> checkpoints_;
   std::vector<WatchRecord> records_;
   std::map<std::string, Report> reports_;                                               // By name.
