@@ -5,6 +5,7 @@
 #include "archive/files/catalog_indexer.h"
 #include "archive/publication/publication_log.h"
 #include "archive/status/status_text.h"
+#include "base/core/block_io.h"
 #include "format/manifest/base_file.h"
 
 namespace obt {
@@ -33,6 +34,8 @@ StoredFileState probe_object_length(ObjectStore& store, const TransferStatus& fi
     if (size_bytes > 0) store.open_range_reader(describe_object(file))(size_bytes - 1, byte);
     if (size_bytes == 0) store.read_fingerprint(describe_object(file));
     return {file, FileCondition::kPresent};
+  } catch (const UnreadableDataError& error) {
+    return describe_failed_read(file, error);
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kMalformedData || error.get_code() == ErrorCode::kInvalidArgument)
       return {file, FileCondition::kDamaged, fmt::format("it has fewer than {} bytes", size_bytes)};

@@ -16,19 +16,10 @@ constexpr std::array<std::uint64_t, 3> kProbedDistances{4, 32, 512};
 constexpr std::uint64_t kMaximumIndex = 999'999'999'999;
 constexpr std::array kLogParentKeys{kPublicationLogsKey, kPullLogsKey, kFleetLogsKey};
 
-// An I/O error counts as damage only if it repeats while the record's directory is readable.
 std::optional<Bytes> read_intact_record(ObjectStore& store, const std::string& key) {
-  for (bool is_repeated = false;; is_repeated = true) {
-    try {
-      std::optional<Bytes> record = store.read_record(key);
-      if (record) unwrap_record(key, *record);
-      return record;
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kIo || store.is_remote()) throw;
-      if (is_repeated) throw Error(ErrorCode::kMalformedData, "{}", error.what());
-    }
-    store.list_children(Path(key).parent_path());
-  }
+  std::optional<Bytes> record = store.read_record(key);
+  if (record) unwrap_record(key, *record);
+  return record;
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "archive/publication/part_writer.h"
 #include "archive/shards/pulled_bases.h"
+#include "base/core/block_io.h"
 #include "format/manifest/hash_chain.h"
 
 namespace obt {
@@ -27,14 +28,17 @@ void expose_own_object(ObjectStore& store, const StagedObject& object) {
     throw Error(ErrorCode::kUnavailable, "cannot create {}", store.format_location(object.descriptor.key));
 }
 
-// A copy is unreadable if two reads fail although the store answers a listing, as with a bad sector or an
-// archived storage class. An outage of the whole store throws.
+// A copy is unreadable if it has a bad sector, or if two reads are refused although the store answers a
+// listing, as in an archived storage class. An outage of the whole store throws.
 CopyState try_read_copy(ObjectStore& store, const RangeReader& read_copy, std::uint64_t offset,
                         MutableByteView bytes) {
   for (int attempt = 0; attempt < 2; ++attempt) {
     try {
       read_copy(offset, bytes);
       return CopyState::kIntact;
+    } catch (const UnreadableDataError& error) {
+      spdlog::warn("event=base_unreadable error=\"{}\"", error.what());
+      return CopyState::kUnreadable;
     } catch (const Error& error) {
       if (error.get_code() == ErrorCode::kNotFound) return CopyState::kAbsent;
       if (error.get_code() == ErrorCode::kMalformedData) return CopyState::kCorrupt;

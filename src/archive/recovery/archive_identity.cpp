@@ -27,8 +27,7 @@ StoreIdentity read_store_identity(ObjectStore& store) {
     if (auto record = load_record<IdentityRecord>(store, kIdentityKey))
       return {record->get_ids(), record->format};
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kMalformedData && error.get_code() != ErrorCode::kIo) throw;
-    if (error.get_code() == ErrorCode::kIo && store.list_children(kIdCopiesKey).empty()) throw;
+    if (error.get_code() != ErrorCode::kMalformedData) throw;
   }
   return {list_numbers(store, kIdCopiesKey, 16)};
 }

@@ -13,15 +13,13 @@ namespace {
 constexpr std::size_t kMirrorCrcBytes = 4;
 constexpr std::size_t kMirrorHeaderBytes = 8;
 
-// Returns the message of a kIo error.
-std::optional<std::string> try_read(File& file, std::uint64_t offset, MutableByteView bytes) {
+std::optional<UnreadableDataError> try_read(File& file, std::uint64_t offset, MutableByteView bytes) {
   try {
     std::ranges::fill(bytes.subspan(file.read_at(offset, bytes)), 0);
     return std::nullopt;
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kIo) throw;
+  } catch (const UnreadableDataError& error) {
     std::ranges::fill(bytes, 0);
-    return error.what();
+    return error;
   }
 }
 
@@ -42,9 +40,10 @@ UnreadableBlocks read_readable_blocks(File& file, std::uint64_t offset, MutableB
   if (!try_read(file, offset, bytes)) return unreadable;
   while (!bytes.empty()) {
     const std::size_t size = std::min(bytes.size(), kDiskBlockBytes - offset % kDiskBlockBytes);
-    if (const std::optional<std::string> cause = try_read(file, offset, bytes.first(size))) {
+    if (const std::optional<UnreadableDataError> error = try_read(file, offset, bytes.first(size))) {
       unreadable.ranges.add_range({offset, offset + size});
-      unreadable.cause = *cause;
+      unreadable.cause = error->what();
+      unreadable.is_whole_file |= error->is_whole_file;
     }
     offset += size;
     bytes = bytes.subspan(size);
@@ -87,7 +86,7 @@ Bytes read_mirrored_file(FileSystem& file_system, const Path& path) {
     if (const auto bytes = decode_mirror_copy(ByteView(content).subspan(offset)))
       return {bytes->begin(), bytes->end()};
   }
-  if (!unreadable.ranges.empty()) throw Error(ErrorCode::kIo, "{}", unreadable.cause);
+  if (!unreadable.ranges.empty()) throw Error(ErrorCode::kMalformedData, "{}", unreadable.cause);
   return content;
 }
 

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "base/platform/posix_file_system.h"
+#include "base/platform/source_file.h"
 
 namespace obt {
 namespace {
@@ -23,10 +24,15 @@ int get_fanotify_group() {
 
 }  // namespace
 
-std::unique_ptr<ForeignWriteWatch> ForeignWriteWatch::open_watch(FileSystem& file_system, const Path& path) {
-  if (dynamic_cast<PosixFileSystem*>(&file_system) == nullptr || get_fanotify_group() < 0) return nullptr;
+bool ForeignWriteWatch::is_shared_with_other_processes(const FileSystem& file_system) {
+  return dynamic_cast<const PosixFileSystem*>(&file_system) != nullptr;
+}
+
+std::unique_ptr<ForeignWriteWatch> ForeignWriteWatch::open_watch(const Path& path) {
+  if (get_fanotify_group() < 0) return nullptr;
   FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), "open " + path.string());
-  if (fanotify_mark(get_fanotify_group(), FAN_MARK_ADD, kWatchedEvents | FAN_EVENT_ON_CHILD, file.get(),
+  if (!is_on_local_file_system(file.get()) ||
+      fanotify_mark(get_fanotify_group(), FAN_MARK_ADD, kWatchedEvents | FAN_EVENT_ON_CHILD, file.get(),
                     nullptr) != 0)
     return nullptr;
   return std::make_unique<ForeignWriteWatch>(std::move(file));

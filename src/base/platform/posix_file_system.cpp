@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/platform/directory_entries.h"
+#include "base/platform/failed_read.h"
 #include "base/platform/resolved_path.h"
 
 namespace obt {
@@ -97,7 +98,11 @@ class PosixFile final : public File {
     while (total < bytes.size()) {
       const ssize_t count =
           TEMP_FAILURE_RETRY(pread(descriptor_, bytes.data() + total, bytes.size() - total, offset + total));
-      if (count < 0) throw_errno("read", path_);
+      if (count < 0 && !is_device_errno(errno)) throw_errno("read", path_);
+      if (count < 0) {
+        const FailedFile file{path_, get_size(), std::bind_front(read_uncached_block, descriptor_)};
+        return total + repeat_failed_read(file, offset + total, bytes.subspan(total));
+      }
       total += count;
       // A direct read that stopped at the end of the file cannot be continued at its unaligned offset.
       if (count == 0 || (total < bytes.size() && offset + total == get_size())) break;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/core/block_io.h"
 #include "base/core/error.h"
 #include "base/core/rounding.h"
 
@@ -36,7 +37,10 @@ class SimulatedFileSystem::OpenFile final : public File {
   std::size_t read_at(std::uint64_t offset, MutableByteView bytes) override {
     const auto lock = lock_for_reading();
     check_alignment(offset, bytes);
-    check_readable({offset, offset + bytes.size()});
+    if (!is_readable({offset, offset + bytes.size()})) {
+      throw UnreadableDataError(path_, "Input/output error",
+                                inode_->unreadable_ranges.contains_range({0, get_size()}));
+    }
     return inode_->data.get_current().read_at(offset, bytes);
   }
 
@@ -94,16 +98,15 @@ class SimulatedFileSystem::OpenFile final : public File {
     return lock;
   }
 
-  void check_readable(Range range) const {
-    if (!range.empty() && !inode_->unreadable_ranges.find_first_overlap(range).empty()) {
-      throw Error(ErrorCode::kIo, "cannot read {}: Input/output error", path_.string());
-    }
+  bool is_readable(Range range) const {
+    return range.empty() || inode_->unreadable_ranges.find_first_overlap(range).empty();
   }
 
   // The rest of the first and of the last block must be read.
   void replace_blocks(Range range) {
-    check_readable({range.begin - range.begin % SparseBytes::kPageBytes, range.begin});
-    check_readable({range.end, round_up_to_multiple(range.end, SparseBytes::kPageBytes)});
+    if (!is_readable({range.begin - range.begin % SparseBytes::kPageBytes, range.begin}) ||
+        !is_readable({range.end, round_up_to_multiple(range.end, SparseBytes::kPageBytes)}))
+      throw Error(ErrorCode::kIo, "cannot write {}: Input/output error", path_.string());
     inode_->unreadable_ranges.remove_range(range);
   }
 

@@ -3,6 +3,7 @@
 
 #include <archive.h>
 #include <archive_entry.h>
+#include <sys/resource.h>
 
 #include "archive/publication/backend_test.h"
 #include "archive/publication/intercepted_file_system.h"
@@ -121,6 +122,27 @@ TEST_F(LargeFileTest, OnlyTheFirstPartsAreReadBackAfterTheLastWrite) {
   EXPECT_EQ(writer->begin_unpacking().size(), 4);
 }
 
+TEST_F(LargeFileTest, EveryPartIsReadBackAfterTheLastWriteWithoutFanotify) {
+  const auto count_read_backs = [this] {
+    // The process tries fanotify_init() only once.
+    rlimit limit{};
+    getrlimit(RLIMIT_NOFILE, &limit);
+    const rlimit zero_limit{0, limit.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &zero_limit);
+    ForeignWriteWatch::count_foreign_writes();
+    setrlimit(RLIMIT_NOFILE, &limit);
+    const TemporaryDirectory directory;
+    PosixFileSystem real_file_system;
+    const auto real_store =
+        create_directory_store({directory.get_path(), "gateway"}, real_file_system, random);
+    writer = real_store->begin_object("x", {kKey});
+    write_parts({0, kPartCount});
+    return static_cast<int>(std::exchange(writer, nullptr)->begin_unpacking().size());
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(_exit(count_read_backs()), testing::ExitedWithCode(kPartCount), "");
+}
+
 TEST_F(LargeFileTest, LaterPartIsReadBackByItsWrite) {
   write_parts({0, kPartCount - 1});
   file_system.before_open = [this](const Path&, OpenMode mode) {
@@ -190,8 +212,6 @@ TEST_F(PosixDirectoryStoreTest, ExposureKeepsTheFingerprintOfTheStagedObject) {
 
 // The restored modification time has the effect of an overlap with one of the store's own writes.
 TEST_F(PosixDirectoryStoreTest, DetectsAForeignWriteThatNoTimestampShows) {
-  if (!ForeignWriteWatch::open_watch(file_system, directory.get_path()))
-    GTEST_SKIP() << "fanotify is unavailable";
   const Bytes part(kMinimumPartBytes, 1);
   const auto writer = store->begin_object("x", {kKey});
   for (const std::uint64_t index : {0, 4}) writer->write_part(index, index * part.size(), part);

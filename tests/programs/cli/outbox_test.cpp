@@ -336,6 +336,22 @@ TEST_F(OutboxTest, CopiesAReusedNameAndAnOpenFileAndLinksTheRest) {
   EXPECT_FALSE(is_linked(directory_.get_path() / "step-2.log"));
 }
 
+TEST_F(OutboxTest, RepeatedCommitDoesNotLinkAFileWhoseSyncHasFailed) {
+  const Path root = directory_.get_path() / "disk";
+  std::filesystem::create_directory(root);
+  MirroredFileSystem file_system(root, /*seed=*/1);
+  CheckpointOutbox outbox = RotatingJob{file_system, root}.open_outbox();
+  const CommitRequest request{.source_path = root / "step-1", .capture_mode = CaptureMode::kLink};
+  file_system.open_file(request.source_path, OpenMode::kCreateExclusive, CacheMode::kBuffered)
+      ->write_at(0, as_bytes("weights"));
+  file_system.simulated.fail_next_syncs(1);
+  EXPECT_THROW(try_commit(outbox, request), Error);
+  ASSERT_TRUE(try_commit(outbox, request));
+  file_system.simulate_power_loss(PowerLossMode::kDropAll);
+  node_.drain_outbox(outbox);
+  EXPECT_EQ(node_.contents["step-1"], "weights");
+}
+
 TEST_F(OutboxTest, LetsTheFirstDrainerStartOnAFullDisk) {
   const Path root = directory_.get_path() / "disk";
   std::filesystem::create_directory(root);

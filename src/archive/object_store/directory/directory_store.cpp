@@ -17,6 +17,7 @@
 #include "archive/object_store/directory/staged_file.h"
 #include "archive/object_store/directory/symbolic_links.h"
 #include "archive/object_store/directory/tar_layout.h"
+#include "archive/object_store/record_format.h"
 #include "base/core/block_io.h"
 #include "base/core/file_operations.h"
 #include "base/platform/directory_access.h"
@@ -91,6 +92,10 @@ class DirectoryStore final : public ObjectStore {
     try {
       return read_mirrored_file(file_system_, path);
     } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kMalformedData) {
+        log_damaged_record(key, error);
+        return Bytes();  // A record with a bad sector exists, and fails its checksum like any damaged one.
+      }
       if (error.get_code() != ErrorCode::kNotFound) throw;
       return std::nullopt;  // A concurrent remove_record() has deleted it.
     }
@@ -510,10 +515,13 @@ class DirectoryStore final : public ObjectStore {
         std::vector{status.size_bytes, read_version_stamp(file_system_, path, status.modification_stamp)});
   }
 
-  // Returns false if files that `predicate` reads vanish or change, as when another gateway renames them.
+  // Returns false if files that `predicate` reads have a bad sector, or if they vanish or change, as when
+  // another gateway renames them.
   static bool evaluate_on_files(const std::function<bool()>& predicate) {
     try {
       return predicate();
+    } catch (const UnreadableDataError&) {
+      return false;
     } catch (const Error& error) {
       if (!is_concurrent_change(error)) throw;
       return false;

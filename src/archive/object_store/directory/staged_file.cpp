@@ -32,10 +32,11 @@ void StagedFile::add_member(Range range, WriteChecksums checksums) {
 
 // CheckedFile compares timestamps, which cannot show a foreign write that overlaps with one of its own.
 void StagedFile::watch_files() {
+  if (!ForeignWriteWatch::is_shared_with_other_processes(file_system_)) return;
   if (!foreign_write_count_) foreign_write_count_ = ForeignWriteWatch::count_foreign_writes();
   for (const Path& path : {path_, get_member_directory(path_)}) {
     if (!watches_.contains(path) && (path == path_ || !members_.empty()) && file_system_.get_status(path))
-      watches_[path] = ForeignWriteWatch::open_watch(file_system_, path);
+      watches_[path] = ForeignWriteWatch::open_watch(path);
   }
 }
 
@@ -172,7 +173,10 @@ void StagedFile::check_size() const {
 
 std::vector<BlockingJob> StagedFile::create_read_back_jobs() {
   check_size();
-  if (foreign_write_count_ && *foreign_write_count_ != ForeignWriteWatch::count_foreign_writes()) {
+  const bool has_unwatched_file =
+      std::ranges::any_of(watches_, [](const auto& item) { return !item.second; });
+  if (has_unwatched_file ||
+      (foreign_write_count_ && *foreign_write_count_ != ForeignWriteWatch::count_foreign_writes())) {
     file_->repeat_read_backs();
     for (const auto& [offset, member] : members_) member.file->repeat_read_backs();
   }

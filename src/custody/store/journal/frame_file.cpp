@@ -32,9 +32,6 @@ std::optional<Frame> FrameFile::find_frame(std::uint64_t offset) {
       return Frame{header, {begin, begin + header.get_frame_bytes()}};
     }
   }
-  if (size_bytes_ > kDiskBlockBytes && unreadable_.ranges.contains_range({0, size_bytes_})) {
-    throw UnreadableFileError(path_, unreadable_.cause);
-  }
   return std::nullopt;
 }
 
@@ -65,7 +62,12 @@ Buffer FrameFile::read_range(Range range) {
   const std::uint64_t begin = range.begin - range.begin % kDiskBlockBytes;
   const Buffer blocks = Buffer::allocate_aligned(round_up_to_multiple(range.end, kDiskBlockBytes) - begin);
   const UnreadableBlocks unreadable = read_readable_blocks(*file_, begin, blocks.get_view());
-  if (!unreadable.ranges.empty()) unreadable_ = {unreadable_.ranges | unreadable.ranges, unreadable.cause};
+  if (unreadable.is_whole_file && size_bytes_ > kDiskBlockBytes) {
+    if (!has_read_block_) throw UnreadableFileError(path_, unreadable.cause);
+    throw Error(ErrorCode::kIo, "{}; that file was readable a moment ago", unreadable.cause);
+  }
+  has_read_block_ = true;
+  unreadable_ranges_ |= unreadable.ranges;
   return blocks.get_slice(range.begin - begin, range.size());
 }
 
@@ -74,7 +76,7 @@ void FrameFile::write_damaged_blocks(std::uint64_t offset, const Buffer& expecte
   for (std::size_t begin = 0; begin < expected.size(); begin += kDiskBlockBytes) {
     const Range block{offset + begin, offset + begin + kDiskBlockBytes};
     if (std::memcmp(actual.data() + begin, expected.data() + begin, kDiskBlockBytes) == 0 &&
-        !unreadable_.ranges.contains_range(block)) {
+        !unreadable_ranges_.contains_range(block)) {
       continue;
     }
     spdlog::warn("event=block_repaired path={} offset={}", path_.string(), block.begin);

@@ -20,7 +20,7 @@ struct UnreadableFileError : Error {
   Path path;
 };
 
-// Methods block. They throw kMalformedData for a newer format version.
+// Methods block. They throw kMalformedData for a newer format version, and kIo while the disk is unavailable.
 class FrameFile {
  public:
   FrameFile(FileSystem& file_system, Path path, std::uint64_t number, OpenMode mode, CacheMode cache_mode);
@@ -41,7 +41,8 @@ class FrameFile {
   const std::uint64_t number_;
   const std::unique_ptr<File> file_;
   const std::uint64_t size_bytes_;
-  UnreadableBlocks unreadable_;
+  IntervalSet unreadable_ranges_;
+  bool has_read_block_ = false;
 };
 
 }  // namespace obt

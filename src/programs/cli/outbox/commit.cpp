@@ -7,6 +7,7 @@
 #include "format/content/tar_packer.h"
 #include "format/manifest/manifest.h"
 #include "format/manifest/push_names.h"
+#include "programs/cli/outbox/pending_sync.h"
 #include "programs/cli/source_version.h"
 
 namespace obt {
@@ -109,8 +110,11 @@ void normalize_request(CommitRequest& request) {
 // Gives the outbox its own names for the source's files, and detects later writes through the source's.
 class Capture {
  public:
-  Capture(FileSystem& file_system, Path source_root, Path data_root)
-      : file_system_(file_system), source_root_(std::move(source_root)), data_root_(std::move(data_root)) {}
+  Capture(FileSystem& file_system, PendingSync& pending_sync, Path source_root, Path data_root)
+      : file_system_(file_system),
+        pending_sync_(pending_sync),
+        source_root_(std::move(source_root)),
+        data_root_(std::move(data_root)) {}
 
   void add_entry(const TarEntry& entry, bool should_copy) {
     const Path source_path = append_relative_path(source_root_, entry.path);
@@ -142,6 +146,7 @@ class Capture {
 
   bool try_link_file(const Path& source_path, const Path& data_path) {
     const FileDescriptor file = open_source_file(source_path);
+    if (pending_sync_.may_have_failed(file.get())) return false;
     const FileVersion version = detector_.watch_file(file.get());
     if (!version.is_watched() || detector_.has_had_writer(version, file.get())) return false;
     try {
@@ -154,6 +159,7 @@ class Capture {
       throw;
     }
     links_.push_back({source_path, data_path, version});
+    pending_sync_.add_file(file.get());
     return true;
   }
 
@@ -171,6 +177,7 @@ class Capture {
   }
 
   FileSystem& file_system_;
+  PendingSync& pending_sync_;
   Path source_root_;
   Path data_root_;
   WriteDetector detector_;
@@ -200,14 +207,18 @@ std::optional<OutboxEntry> try_commit(CheckpointOutbox& outbox, CommitRequest re
                                : request.capture_mode == CaptureMode::kCopy;
   reservation->entry.record.has_reused_links = is_name_reused && !should_copy;
   try {
-    Capture capture(file_system, request.source_path, outbox.get_data_path(reservation->entry.index));
+    PendingSync pending_sync(file_system, outbox.get_directory());
+    Capture capture(file_system, pending_sync, request.source_path,
+                    outbox.get_data_path(reservation->entry.index));
     for (const TarEntry& entry : source_entries) capture.add_entry(entry, should_copy);
     if (list_source(file_system, request) != source_entries) throw_source_changed(request.source_path);
     request.handle_capture(reservation->entry);
     outbox.seal_entry(*reservation, [&] {
       capture.verify_links();
       request.confirm_commit([&] { return find_added_entry(file_system, request, source_entries); });
+      pending_sync.begin_sync();
     });
+    pending_sync.finish_sync();
   } catch (const std::exception&) {
     try {
       outbox.cancel_reservation(*reservation);
