@@ -27,7 +27,7 @@ UNEMULATED_TESTS := ^lab\.|^node\.|EfficiencyTest|ModemTest|ContactTest|PartialB
 
 .NOTPARALLEL:
 .PHONY: all configure demo benchmark compare test test-asan test-tsan fuzz lint format install deb clean
-.PHONY: tools old-release test-skipped test-programs asan tsan fuzzers lint-python-types
+.PHONY: tools old-release test-skipped test-known-bugs test-programs asan tsan fuzzers lint-python-types
 .PHONY: configure-arm64 arm64 arm64-test-programs deb-arm64 test-arm64
 
 all: configure
@@ -66,6 +66,11 @@ test: test-programs $(if $(shell command -v micromamba),$(TOOLS)/minio-server/bi
 test-skipped: all
 	$(PYTEST) --dist load --last-skipped tests/system
 	$(PYTEST) --dist load --last-skipped tests/python
+
+# The expected failures of docs/known-issues.md. They mostly wait.
+test-known-bugs: all
+	@scripts/install-packages test known-bugs
+	/usr/bin/python3 -m pytest --dist load --numprocesses $(JOBS) tests/known_bugs
 
 # The tests of upgrades skip without these builds of 0.5.0 and 0.4.0.
 old-release: $(OLD_RELEASE)/7e0630b3 $(OLD_RELEASE)/984b3d0c
