@@ -106,6 +106,7 @@ class ShardStream:
     def __init__(self, connection: Connection, name: str, lock_timeout_s: float = _LOCK_TIMEOUT_S) -> None:
         self._connection = connection
         self._name = name
+        self._own_pull_ids: set[str] = set()  # An earlier reader's pull may be of an earlier version.
         self._lock = _lock_stream(connection.endpoint.url, name, lock_timeout_s)
 
     def close(self) -> None:
@@ -129,6 +130,7 @@ class ShardStream:
         pull = self._wait_for_next_shard(epoch, shard_index)
         yield Path(pull["path"])
         shard, _ = self._requests.popleft()
+        self._own_pull_ids.discard(pull["id"])
         self._requested_bytes -= shard.size_bytes
         if shard not in self._kept_shards or not self._plan.has_epoch(epoch + 1):
             self._delete_file(pull)
@@ -221,6 +223,7 @@ class ShardStream:
             for index in self._missing_indices
         ]
         for pull in self._connection.request_json("POST", "/v1/batches", items)["transfers"] if items else []:
+            self._own_pull_ids.add(pull["id"])
             self._assign_pull(pull)
         if self._missing_indices:
             raise ObtError(f"the pull of {pull['name']} is {pull['state']}: {pull['reason']}")
@@ -232,6 +235,9 @@ class ShardStream:
             shard, pull_id = self._requests[0]
             pull = self._wait_for_outcome(pull_id or self._kept_ids[shard])
             if pull and pull["state"] == "visible" and not pull["is_deleted"]:
+                if pull["sha256"] != shard.sha256 and pull["id"] not in self._own_pull_ids:
+                    self._adopt_stream(epoch, shard_index)  # It deletes that file.
+                    continue
                 if pull["sha256"] != shard.sha256:
                     raise ObtError(
                         f"shard {shard.name} was replaced during the job: it has sha256={pull['sha256']}, "

@@ -215,6 +215,7 @@ def test_misuse_is_an_error_that_names_its_cause(fleet):
         iterator = iter(dataset)
         next(iterator)
         state = dataset.state_dict()
+        dataset.load_state_dict(state)
         errors = [get_error(lambda: list(dataset.create_loader(num_workers=2)))]
         errors.append(get_error(lambda: create_dataset(seed=2).load_state_dict(state)))
         errors.append(get_error(lambda: create_dataset(rank=0, rank_count=2).load_state_dict(state)))

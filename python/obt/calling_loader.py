@@ -1,0 +1,61 @@
+"""Finds the framework that is calling a data set.
+
+Accelerate divides a data set among the ranks, and Lightning reads one batch ahead, but neither tells the data
+set. A wrapper may lie between them, so only the call stack shows it. A forked worker has its parent's stack.
+"""
+
+import enum
+import sys
+import traceback
+from typing import Any
+
+_LIGHTNING_PACKAGES = ("lightning.pytorch", "pytorch_lightning")
+
+
+class Division(enum.Enum):
+    """Who divides the samples among the ranks."""
+
+    DATA_SET = enum.auto()
+    RANK_0 = enum.auto()  # It reads all samples, and sends the others their batches.
+    EACH_RANK = enum.auto()  # Each reads all samples, and discards those of the others.
+
+
+def _list_callers(*module_names: str) -> list[tuple[Any, str]]:
+    """Returns `self` and the function's name for each frame of those modules, the innermost first."""
+    return [
+        (frame.f_locals.get("self"), frame.f_code.co_name)
+        for frame, _ in traceback.walk_stack(sys._getframe())
+        if frame.f_globals.get("__name__") in module_names
+    ]
+
+
+def _list_lightning_callers(module_name: str) -> list[tuple[Any, str]]:
+    return _list_callers(*(f"{package}.{module_name}" for package in _LIGHTNING_PACKAGES))
+
+
+def find_division() -> Division:
+    class_names = {
+        base.__name__
+        for caller, _ in _list_callers("accelerate.data_loader")
+        for base in type(caller).__mro__
+    }
+    if "DataLoaderDispatcher" in class_names:
+        return Division.RANK_0
+    return (
+        Division.EACH_RANK if class_names & {"DataLoaderShard", "IterableDatasetShard"} else Division.DATA_SET
+    )
+
+
+def find_prefetching_fetcher() -> Any:
+    """Lightning's, or None. `fetched` counts its batches, and the loop has not received its `batches`."""
+    fetchers = _list_lightning_callers("loops.fetchers")
+    return next((fetcher for fetcher, _ in fetchers if hasattr(fetcher, "prefetch_batches")), None)
+
+
+def is_saved_for_all_ranks() -> bool:
+    """Whether Lightning is collecting a state on every rank, of which it stores only that of rank 0."""
+    callers = _list_lightning_callers("utilities.combined_loader") + _list_lightning_callers("trainer.call")
+    return any(name in ("_state_dicts", "_call_lightning_datamodule_hook") for _, name in callers) and any(
+        name == "dump_checkpoint"
+        for _, name in _list_lightning_callers("trainer.connectors.checkpoint_connector")
+    )
