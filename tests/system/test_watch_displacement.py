@@ -120,3 +120,9 @@ def test_keep_latest_keeps_every_file_of_a_whole_step(training):
         whole_step_index = max(0, index - 1) // 2 * 2
         assert {push["name"] for push in pending} >= set(names[whole_step_index : index + 1])
     assert names[0] not in {push["name"] for push in pending}
+
+
+def test_number_of_a_rank_is_no_step(training):
+    for name in ("step-100/rank1.pt", "step-100/rank0.pt", "step-100/model_1.pt", "step-100/model_0.pt"):
+        training.write_files("", {name: create_torch_bytes(name=name)})
+        assert training.watch_once("--pattern", "*.pt", "--recursive") == [name.replace("/", "--")]

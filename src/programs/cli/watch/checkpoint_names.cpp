@@ -33,7 +33,13 @@ std::optional<Step> parse_step(const std::string& name) {
     if (numbers.empty()) numbers = find_numbers(component, checkpoint_pattern);
     if (!numbers.empty()) step = {name.substr(0, begin), numbers, /*is_labeled=*/true};
     if (end == name.npos) {
-      if (numbers.empty() && regex_search(regex_replace(component, suffix_pattern, ""), number_pattern))
+      // Below step-5, the number of rank1.pt is no step. Below a run such as step1-pretraining, it is.
+      const bool is_in_step =
+          step && numbers.empty() &&
+          (is_part_name(component) ||
+           std::isdigit(static_cast<unsigned char>(name[begin - kPathSeparator.size() - 1])) != 0);
+      if (numbers.empty() && !is_in_step &&
+          regex_search(regex_replace(component, suffix_pattern, ""), number_pattern))
         step = {name.substr(0, begin), find_numbers(component, number_pattern)};
       return step;
     }
