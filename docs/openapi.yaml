@@ -351,6 +351,10 @@ paths:
       summary: Remove a standing request. Its pulls and files remain.
       parameters: [*standby_node, *standby_stream]
       responses: {"200": {description: The removed request.}, default: *error}
+  /v1/archive:
+    get:
+      summary: What a ground node last knew of the fleet's store.
+      responses: {"200": {description: "The mirror's `attachment_id`, which is 0 without one and null if unknown, the `epoch` and the `move_count`."}, default: *error}
   /v1/archive/accept:
     post:
       summary: Continue an archive that has lost records, in a new epoch for the whole fleet.

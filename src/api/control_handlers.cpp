@@ -47,8 +47,10 @@ HttpResponse abandon_transfer(const ApiCall& call) {
     return make_json_response(describe_transfer(*status, call.get_name_lookup(), call.token));
   if (call.get_transfer().is_missing && !targets_predecessors) {
     // A file that has returned meanwhile must not be deleted.
-    if (const TransferStatus file = call.get_transfer(); file.is_missing)
+    if (const TransferStatus file = call.get_transfer(); file.is_missing) {
+      if (!file.is_deleted) call.require_no_mirrored_copy({&file, 1});
       return delete_published_file(call, file);
+    }
   }
   const TransferId id = call.get_transfer().id;
   wait_for_ticket(call, id);

@@ -471,13 +471,14 @@ HttpResponse abandon_lost_files(const ApiCall& call) {
     require_connection(call);
     if (!is_dry_run) {
       call.check_mirror();
+      call.require_no_mirrored_copy(files);
       published_files.delete_files(files);
-      call.confirm_mirrored_deletions();
     }
     for (const TransferStatus& file : files) {
       if (++file_count <= kDefaultPageSize) listed_files.emplace_back(file).is_deleted = !is_dry_run;
     }
   });
+  if (!is_dry_run) call.confirm_mirrored_deletions();  // Also those of an earlier call that has failed.
   JsonWriter document;
   document.add_field("dry_run", is_dry_run);
   document.add_field("file_count", file_count);
@@ -485,6 +486,7 @@ HttpResponse abandon_lost_files(const ApiCall& call) {
 }
 
 HttpResponse accept_store(const ApiCall& call) {
+  call.require_no_better_mirror();
   const auto error = call.node.call_engine<std::optional<Error>>(
       [](Engine& engine, const auto& callback) { engine.accept_store(callback); });
   if (error) throw Error(*error);

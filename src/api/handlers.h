@@ -34,7 +34,11 @@ struct ApiCall {
   void check_mirror() const;
   void confirm_mirrored_deletions() const;
   void confirm_mirrored_shards(const std::vector<std::string>& objects) const;
+  void confirm_mirrored_shard_deletions(const std::string& prefix) const;  // Also those of earlier calls.
   bool has_mirrored_file(const TransferStatus& push) const;
+  // Call these before the loss of records or files is accepted. They throw if the mirror has them.
+  void require_no_better_mirror() const;
+  void require_no_mirrored_copy(std::span<const TransferStatus> lost_files) const;
   NodeNameLookup get_name_lookup() const;
   NodeId get_node_parameter() const;    // kNoNode if `node` is absent.
   TransferStatus get_transfer() const;  // Throws kNotFound.
@@ -116,6 +120,9 @@ HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& fi
 HttpResponse prune_files(const ApiCall& call);
 HttpResponse accept_store(const ApiCall& call);
 HttpResponse abandon_lost_files(const ApiCall& call);
+
+// mirror_confirmation.cpp
+HttpResponse show_known_store(const ApiCall& call);
 
 // group_handlers.cpp
 HttpResponse list_group_steps(const ApiCall& call);

@@ -63,6 +63,7 @@ const Route kRoutes[] = {
      set_standby,
      {"node", "stream", "source_node", "source_stream", "keep", "priority"}},
     {"POST", "/v1/standbys/remove", remove_standby, {"node", "stream"}},
+    {"GET", "/v1/archive", show_known_store},
     {"POST", "/v1/archive/accept", accept_store},
     {"POST", "/v1/archive/abandon_lost", abandon_lost_files, {"dry_run"}},
     {"GET", "/v1/events", list_events, {"after", "limit", "wait"}},

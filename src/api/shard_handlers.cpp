@@ -278,6 +278,7 @@ HttpResponse prune_shards(const ApiCall& call) {
   while (
       !delete_expired_shards(call, prefix, rule, is_dry_run ? std::nullopt : std::optional(time), shards)) {
   }
+  if (!is_dry_run) call.confirm_mirrored_shard_deletions(prefix + "/");
   std::uint64_t size_bytes = 0;
   for (const ShardEntry& shard : shards) size_bytes += shard.content.size_bytes;
   JsonWriter document;

@@ -235,14 +235,14 @@ def test_mirror_follows_an_epoch_of_the_primary(cluster):
     assert cluster.list_files() == {1: "first", 2: "second", 3: "third"}
 
 
-def promote_with_kept_disks(cluster):
+def promote_with_kept_disks(cluster, *options):
     for name in set(GATEWAYS) & set(cluster.processes):
         cluster.run_command(name, "events")  # Waits until its outcomes are durable.
     cluster.kill_nodes(*set(GATEWAYS) & set(cluster.processes))
     cluster.primary.stop_serving()
     cluster.mirror.resume_serving()
     cluster.configure_stores(cluster.mirror)
-    cluster.run_tool("archive", "promote")
+    cluster.run_tool("archive", "promote", *options)
     cluster.start_nodes(*GATEWAYS)
 
 
@@ -292,7 +292,7 @@ def lose_unmirrored_push(cluster):
     successor = cluster.submit_file("third")
     wait_until(lambda: cluster.get_status(successor, "sat-01")["custody_bytes"] > 0)
     cluster.wipe_node("sat-01")
-    promote_with_kept_disks(cluster)
+    promote_with_kept_disks(cluster, "--force")
     cluster.start_nodes("sat-01")
     return lost_file, successor
 
@@ -360,7 +360,7 @@ def test_released_file_that_a_promoted_mirror_lacks_blocks_no_stream(cluster):
     lost_file = cluster.publish_file("second")
     wait_for_state_on_gateways(cluster, lost_file, "visible")
     cluster.wait_for_releases()
-    promote_with_kept_disks(cluster)
+    promote_with_kept_disks(cluster, "--force")
     assert cluster.publish_file("third")["sequence"] == 3
     wait_for_state_on_gateways(cluster, lost_file, "failed")
     assert [file["id"] for file in cluster.run_json("archive-1", "abandon", "--lost")["files"]] == [
@@ -468,7 +468,8 @@ def test_moved_primary_confirms_nothing_until_it_has_the_mirror_and_is_fenced(cl
     assert "is a copy" in cluster.put_shard("refused", b"1", expected_status=1).stderr
     assert "is the mirror of" in cluster.run_tool("archive", "format", expected_status=1).stderr
     remove_path(cluster.primary.root)
-    cluster.run_tool("archive", "format")
+    assert "--force" in cluster.run_tool("archive", "format", expected_status=1).stderr
+    cluster.run_tool("archive", "format", "--force")
     wait_until(lambda: (cluster.mirror.root / "mirror/states/3").exists())  # The first copy has ended.
     cluster.publish_file("second")
     assert cluster.mirror.list_file_names() == ["first", "second"]

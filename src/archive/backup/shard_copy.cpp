@@ -253,6 +253,10 @@ class ShardCopier {
         copy_location(key, location, sha256);
         copied_key = key;
       });
+    } else if (copier_.get_options().verifies_source) {
+      read_any_copy(source_, sha256, [&](const std::string&, const LocationRecord& location) {
+        verify_copy(source_, location, sha256);
+      });
     }
     for (const std::string& key : std::ranges::subrange(keys.begin(), intact_key)) {
       if (key != copied_key) remove_location(destination_, key);

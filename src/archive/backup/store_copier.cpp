@@ -75,6 +75,7 @@ std::optional<StagedCopy> StoreCopier::stage_object(ObjectDescriptor descriptor,
   if (!destination_.find_absent_objects({descriptor.key}).empty()) return write_object(descriptor, content);
   if (is_destination_intact(descriptor)) {
     if (options_.is_mirror) sync_exposure(descriptor.key);
+    if (options_.verifies_source) check_source_hash(descriptor, compute_object_sha256(source_, descriptor));
     return std::nullopt;
   }
   if (!is_hash_known) {

@@ -32,6 +32,7 @@ struct StoreCopyOptions {
   bool is_mirror = false;
   bool uses_threads = true;
   const std::atomic<bool>* is_cancelled = nullptr;
+  bool verifies_source = false;  // Also where the destination has an intact copy.
 };
 
 // Methods block, are thread-safe and throw Error.

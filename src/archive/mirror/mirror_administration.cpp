@@ -1,6 +1,7 @@
 #include "archive/mirror/mirror_administration.h"
 
 #include "archive/backup/archive_copy.h"
+#include "archive/mirror/mirror_history.h"
 #include "archive/object_store/store_check.h"
 #include "archive/publication/archive.h"
 #include "archive/recovery/archive_identity.h"
@@ -53,20 +54,42 @@ MirrorState create_state(MirrorRole role, std::uint64_t attachment_id, const Arc
           previous_state.version};
 }
 
-// Whether mirror_state names a primary that is still attached, and is not `store`, which has `config`.
-bool follows_other_primary(const MirrorState& mirror_state, const ArchiveConfig& config, ObjectStore& store,
-                           FileSystem& file_system, RandomSource& random) {
-  if (!mirror_state.is_following() || mirror_state.has_peer(config)) return false;
-  std::shared_ptr<ObjectStore> primary;
+// What has become of the primary that a mirror follows.
+enum class FollowedPrimary {
+  kOwnStore,
+  kOtherStore,  // It is readable, and still attached.
+  kUnknown,     // It is lost, or unreachable from here. The own store may be a copy at the same path.
+  kNone,
+};
+
+FollowedPrimary find_followed_primary(const MirrorState& mirror_state, const ArchiveConfig& config,
+                                      ObjectStore& store, FileSystem& file_system, RandomSource& random) {
+  using enum FollowedPrimary;
+  if (!mirror_state.is_following()) return kNone;
+  if (mirror_state.has_peer(config))
+    return mirror_state.has_primary_inode(read_store_inode(config, file_system)) ? kOwnStore : kUnknown;
   try {
-    primary = open_object_store(mirror_state.describe_peer(), kAdministratorName, file_system, random);
+    const auto primary =
+        open_object_store(mirror_state.describe_peer(), kAdministratorName, file_system, random);
+    if (std::ranges::count(read_archive_ids(*primary), config.id) == 0) return kUnknown;
     const MirrorState state = MirrorStateLog().read_state(*primary);
     if (!state.is_attached() || (state.attachment_id != mirror_state.attachment_id && state.role != kDamaged))
-      return false;
+      return kNone;
+    return is_same_store(*primary, store) ? kOwnStore : kOtherStore;
   } catch (const Error&) {
-    return false;  // That primary is lost.
+    return kUnknown;
   }
-  return !is_same_store(*primary, store);
+}
+
+Error make_better_mirror_error(const ArchiveConfig& config, const ObjectStore& mirror,
+                               const std::string& key) {
+  return {ErrorCode::kAlreadyExists,
+          "the mirror has {}, which {} lacks, so it may have the only copy of confirmed files. To keep them, "
+          "make "
+          "the mirror the `store` of [archive], and run `obt archive promote`. To give them up, run `obt "
+          "archive detach "
+          "--force`. In a restore drill, omit [archive.mirror] instead",
+          mirror.format_location(key), config.store};
 }
 
 // Whether the primary's record has the location of a mirror that the cluster file does not name.
@@ -81,7 +104,7 @@ enum class MirrorLocation { kClusterFile, kPrimaryRecord };
 // and a concurrent promotion, so it precedes the primary's. `primary` may be a backup or a snapshot, whose
 // source keeps its mirror.
 std::string record_detachment(MirrorLocation location, const ArchiveConfig& config, ObjectStore& primary,
-                              const MirrorState& primary_state, FileSystem& file_system,
+                              const MirrorState& primary_state, RoleChange change, FileSystem& file_system,
                               RandomSource& random) {
   const bool is_configured = location == MirrorLocation::kClusterFile;
   const ArchiveConfig mirror_config =
@@ -90,34 +113,47 @@ std::string record_detachment(MirrorLocation location, const ArchiveConfig& conf
       fmt::format("{} is a copy of the primary of {}. Ignore this if the fleet still uses that primary",
                   config.store, mirror_config.store);
   if (!is_configured && primary_state.is_copied) return copy_cause;
+  Error refusal(ErrorCode::kAlreadyExists, "the mirror {} was promoted, so it is the archive now",
+                mirror_config.store);
   try {
     const auto mirror = open_object_store(mirror_config, kAdministratorName, file_system, random);
     MirrorStateLog mirror_states;
     MirrorState state = mirror_states.read_state(*mirror);
-    if (is_configured ? follows_other_primary(state, config, primary, file_system, random)
-                      : state.is_following() && !state.has_peer(config))
-      return copy_cause;
-    const auto is_that_mirror = [&] {
-      return state.attachment_id == primary_state.attachment_id || primary_state.role == kDamaged;
-    };
-    while (state.is_following() && is_that_mirror())
-      state = mirror_states.change_role(*mirror, state, kDetached);
-    if (!was_promoted(*mirror, primary_state.attachment_id)) {
-      return state.role == kDetached && is_that_mirror()
-                 ? ""
-                 : fmt::format("{} is not that mirror, or is not mounted", mirror_config.store);
+    if (!is_configured && state.is_following() && !state.has_peer(config)) return copy_cause;
+    const FollowedPrimary followed = find_followed_primary(state, config, primary, file_system, random);
+    if (followed == FollowedPrimary::kOtherStore) return copy_cause;
+    const bool is_forced = change == RoleChange::kForced;
+    // A primary that was restored from before the attachment has another attachment_id.
+    const bool is_that_mirror = state.attachment_id == primary_state.attachment_id ||
+                                primary_state.role == kDamaged ||
+                                (state.is_following() && state.has_peer(config));
+    const std::optional<std::string> foreign_key =
+        state.is_following() && is_that_mirror && !is_forced
+            ? find_foreign_record(primary, *mirror, /*uses_threads=*/false)
+            : std::nullopt;
+    if (foreign_key) {
+      refusal = make_better_mirror_error(config, *mirror, *foreign_key);
+    } else {
+      if (followed == FollowedPrimary::kUnknown && !(is_configured && is_forced)) return copy_cause;
+      const std::uint64_t attachment_id = state.attachment_id;
+      while (state.is_following() && is_that_mirror && state.attachment_id == attachment_id)
+        state = mirror_states.change_role(*mirror, state, kDetached);
+      if (!was_promoted(*mirror, primary_state.attachment_id)) {
+        return state.role == kDetached && is_that_mirror
+                   ? ""
+                   : fmt::format("{} is not that mirror, or is not mounted", mirror_config.store);
+      }
     }
   } catch (const Error& error) {
     return error.what();
   }
-  throw Error(ErrorCode::kAlreadyExists, "the mirror {} was promoted, so it is the archive now",
-              mirror_config.store);
+  throw Error(refusal);
 }
 
 }  // namespace
 
-std::string attach_mirror(const ArchiveConfig& config, bool is_new_archive, FileSystem& file_system,
-                          RandomSource& random) {
+std::string attach_mirror(const ArchiveConfig& config, bool is_new_archive, RoleChange change,
+                          FileSystem& file_system, RandomSource& random) {
   GuardedStore primary(open_object_store(config, kAdministratorName, file_system, random));
   GuardedStore mirror(open_object_store(config.describe_mirror(), kAdministratorName, file_system, random));
   MirrorStateLog primary_states;
@@ -125,14 +161,16 @@ std::string attach_mirror(const ArchiveConfig& config, bool is_new_archive, File
   const MirrorState primary_state = read_primary_state(primary, primary_states, config);
   const MirrorState mirror_state = mirror_states.read_state(mirror);
   const StoreCopyOptions options{.is_mirror = true, .uses_threads = false};
-  if (follows_other_primary(mirror_state, config, primary, file_system, random)) {
+  const FollowedPrimary followed = find_followed_primary(mirror_state, config, primary, file_system, random);
+  if (followed == FollowedPrimary::kOtherStore) {
     throw Error(ErrorCode::kAlreadyExists,
                 "{0} is the mirror of {1}. If {2} replaces that store, first run `obt archive detach` with a "
                 "cluster file whose `store` is {1}",
                 config.mirror->store, mirror_state.peer_store, config.store);
   }
-  if (mirror_state.is_following() && mirror_state.peer_store == config.store && primary_state.is_attached() &&
-      !primary_state.is_copied && mirror_state.attachment_id == primary_state.attachment_id)
+  if (followed == FollowedPrimary::kOwnStore && mirror_state.peer_store == config.store &&
+      primary_state.is_attached() && !primary_state.is_copied &&
+      mirror_state.attachment_id == primary_state.attachment_id)
     return "";
   if (mirror_state.version > 0 && !mirror_state.is_following() && mirror_state.role != kDetached &&
       !mirror_state.is_copied) {
@@ -141,8 +179,26 @@ std::string attach_mirror(const ArchiveConfig& config, bool is_new_archive, File
   }
   check_copy_destination(primary, mirror);
   // The attachment would keep a newer store, such as the mirror of a restored primary, from being promoted.
+  if (const auto key = mirror_state.is_following()
+                           ? find_foreign_record(primary, mirror, /*uses_threads=*/false)
+                           : std::nullopt) {
+    throw Error(ErrorCode::kAlreadyExists,
+                "{} is newer than {}, which lacks {}: make it the `store` of [archive] and run `obt archive "
+                "promote`, or attach an empty store",
+                config.mirror->store, config.store, *key);
+  }
   check_copy_history(primary, mirror, options);
+  if (followed == FollowedPrimary::kUnknown && change != RoleChange::kForced) {
+    throw Error(
+        ErrorCode::kAlreadyExists,
+        "{} is the mirror of another store at {}, which cannot be read from here. If that store is lost, "
+        "and this one replaces it, add --force. In a restore drill, omit [archive.mirror] instead",
+        config.mirror->store, mirror_state.peer_store);
+  }
   check_store(mirror, mirror.create_staging_name());
+  // Without a cursor, the first copy reads whatever an earlier attachment has left, and repairs it.
+  if (mirror.read_record(kCopyCursorKey) && !read_archive_ids(mirror).empty())
+    mirror.remove_record(kCopyCursorKey);
   reserve_copy_destination(primary, mirror);
   // Confirmations need not wait for the first copy of an empty archive.
   const bool is_empty = has_no_content(primary);
@@ -153,11 +209,12 @@ std::string attach_mirror(const ArchiveConfig& config, bool is_new_archive, File
   }
   std::string cause;
   if (primary_state.is_attached() && names_other_mirror(primary_state, config))
-    cause = record_detachment(MirrorLocation::kPrimaryRecord, config, primary, primary_state, file_system,
-                              random);
+    cause = record_detachment(MirrorLocation::kPrimaryRecord, config, primary, primary_state, change,
+                              file_system, random);
   const auto attachment_id = random.draw_value<std::uint64_t>();
-  const MirrorState next_mirror_state =
+  MirrorState next_mirror_state =
       create_state(is_empty && is_new_archive ? kComplete : kIncomplete, attachment_id, config, mirror_state);
+  next_mirror_state.primary_inode = read_store_inode(config, file_system);
   require_own_change(mirror_states.append_state(mirror, next_mirror_state), next_mirror_state,
                      config.mirror->store);
   const MirrorState next_primary_state =
@@ -167,23 +224,58 @@ std::string attach_mirror(const ArchiveConfig& config, bool is_new_archive, File
   return cause;
 }
 
-std::string detach_mirror(const ArchiveConfig& config, FileSystem& file_system, RandomSource& random) {
+std::string detach_mirror(const ArchiveConfig& config, RoleChange change, FileSystem& file_system,
+                          RandomSource& random) {
   GuardedStore primary(open_object_store(config, kAdministratorName, file_system, random));
   MirrorStateLog primary_states;
   MirrorState primary_state = read_primary_state(primary, primary_states, config);
-  if (primary_state.version == 0 || primary_state.role == kPromoted)
+  if ((primary_state.version == 0 || primary_state.role == kPromoted) &&
+      !(config.mirror && change == RoleChange::kForced))
     throw Error(ErrorCode::kInvalidArgument, "store {} has no mirror", config.store);
   std::string cause = config.mirror ? record_detachment(MirrorLocation::kClusterFile, config, primary,
-                                                        primary_state, file_system, random)
+                                                        primary_state, change, file_system, random)
                                     : "the cluster file has no [archive.mirror]";
   if (!cause.empty() && names_other_mirror(primary_state, config))
-    cause = record_detachment(MirrorLocation::kPrimaryRecord, config, primary, primary_state, file_system,
-                              random);
+    cause = record_detachment(MirrorLocation::kPrimaryRecord, config, primary, primary_state, change,
+                              file_system, random);
   // The next record is not marked as copied, so a later command must find no mirror in it.
   if (primary_state.is_copied) primary_state.peer_store.clear();
   while (primary_state.is_attached())
     primary_state = primary_states.change_role(primary, primary_state, kUnmirrored);
   return cause;
+}
+
+void require_no_better_mirror(const ArchiveConfig& config, std::span<const Receipt> failed_receipts,
+                              FileSystem& file_system, RandomSource& random) {
+  const auto primary = open_object_store(config, kAdministratorName, file_system, random);
+  const MirrorState primary_state = MirrorStateLog().read_state(*primary);
+  const bool has_recorded_mirror =
+      primary_state.is_attached() && !primary_state.is_copied && !primary_state.peer_store.empty();
+  if (!has_recorded_mirror && !config.mirror) return;
+  const ArchiveConfig mirror_config =
+      config.mirror ? config.describe_mirror() : primary_state.describe_peer();
+  std::shared_ptr<ObjectStore> mirror;
+  std::optional<std::string> key;
+  try {
+    mirror = open_object_store(mirror_config, kAdministratorName, file_system, random);
+    const MirrorState state = MirrorStateLog().read_state(*mirror);
+    if (state.version == 0) throw Error(ErrorCode::kUnavailable, "it is empty, or is not mounted");
+    if (!state.is_following() || (!primary_state.is_attached() && !state.has_peer(config))) return;
+    key = find_foreign_record(*primary, *mirror, /*uses_threads=*/false);
+    for (const Receipt& receipt : failed_receipts) {
+      const RecordLog log(*mirror, receipt.log);
+      const std::uint64_t end_index = receipt.position.next_index;
+      if (!key && end_index > 0 && log.read_record(end_index - 1)) key = log.format_key(end_index - 1);
+    }
+  } catch (const Error& error) {
+    if (!primary_state.requires_mirror() || primary_state.is_copied) return;
+    throw Error(
+        ErrorCode::kUnavailable,
+        "the mirror {} may have what this store has lost, but is unavailable: {}. Repair it and run `obt "
+        "archive promote`, or give it up with `obt archive detach`",
+        mirror_config.store, error.what());
+  }
+  if (key) throw make_better_mirror_error(config, *mirror, *key);
 }
 
 // A role that a command or a gateway has given the destination stays.
@@ -214,25 +306,44 @@ std::optional<MirrorState> read_promotable_state(const ArchiveConfig& config, Fi
 }
 
 // The mirror itself may be mounted at the primary's path.
-bool is_mirror_outdated(const MirrorState& mirror_state, std::uint64_t archive_id, FileSystem& file_system,
-                        RandomSource& random) {
+std::optional<bool> is_mirror_outdated(const MirrorState& mirror_state, std::uint64_t archive_id,
+                                       FileSystem& file_system, RandomSource& random) {
   const auto primary =
       open_object_store(mirror_state.describe_peer(), kAdministratorName, file_system, random);
   const MirrorState state = MirrorStateLog().read_state(*primary);
-  const bool is_unrelated = state.attachment_id != mirror_state.attachment_id && state.role != kDamaged;
-  return (is_unrelated || state.role == kUnmirrored || state.role == kFilling) &&
-         std::ranges::count(read_archive_ids(*primary), archive_id) > 0;
+  if (state.is_mirror() || state.role == kDamaged ||
+      std::ranges::count(read_archive_ids(*primary), archive_id) == 0)
+    return std::nullopt;
+  if (state.attachment_id == mirror_state.attachment_id && state.forbids_unmirrored_confirmation()) {
+    // A restored primary may be from before a detachment.
+    const bool is_original = !state.is_copied && mirror_state.has_primary_inode(read_store_inode(
+                                                     mirror_state.describe_peer(), file_system));
+    return is_original ? std::optional(false) : std::nullopt;
+  }
+  return true;
+}
+
+bool is_superseded(const MirrorState& state, FileSystem& file_system, RandomSource& random) {
+  if (state.role != kMirrored || state.is_copied) return state.role == kSuperseded;
+  try {
+    return was_promoted(*open_object_store(state.describe_peer(), kAdministratorName, file_system, random),
+                        state.attachment_id);
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 // A gateway reads the mirror's state after its writes, and before it confirms them. So the logs that the
 // epoch surveys after the fence have everything that any gateway has confirmed, or will.
-void promote_mirror(const ClusterConfig& cluster, FileSystem& file_system, RandomSource& random) {
+void promote_mirror(const ClusterConfig& cluster, RoleChange change, FileSystem& file_system,
+                    RandomSource& random) {
   const ArchiveConfig& config = cluster.archive;
   GuardedStore store(open_object_store(config, kAdministratorName, file_system, random));
   MirrorStateLog states;
   MirrorState state = states.read_state(store);
   if (state.role != kIncomplete) require_archive_id(store, config);
-  if (state.role == kComplete) state = states.change_role(store, state, kFenced);
+  if (state.role == kComplete || (state.role == kDamaged && change == RoleChange::kForced))
+    state = states.change_role(store, state, kFenced);
   if (state.role == kPromoted) return;
   if (state.role != kFenced) {
     const std::string_view remedy =
@@ -240,8 +351,9 @@ void promote_mirror(const ClusterConfig& cluster, FileSystem& file_system, Rando
     throw Error(ErrorCode::kInvalidArgument, "store {} {}", config.store,
                 state.role == kIncomplete ? fmt::format("has not finished its first copy{}", remedy)
                 : state.role == kDetached ? fmt::format("was detached{}", remedy)
-                : state.role == kDamaged  ? fmt::format("has a damaged record below mirror/states{}", remedy)
-                                          : "is no mirror: set `store` in [archive] to the mirror's");
+                : state.role == kDamaged
+                    ? fmt::format("has a damaged record below mirror/states{}, or add --force", remedy)
+                    : "is no mirror: set `store` in [archive] to the mirror's");
   }
   std::set<std::string> closed_logs;
   for (const NodeId node : cluster.list_nodes(Role::kOrbital))

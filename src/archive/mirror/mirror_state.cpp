@@ -2,7 +2,9 @@
 
 #include <charconv>
 
+#include "archive/object_store/identity_record.h"
 #include "archive/object_store/record_format.h"
+#include "base/platform/directory_access.h"
 
 namespace obt {
 namespace {
@@ -27,40 +29,56 @@ std::uint64_t read_last_version(ObjectStore& store) {
   return last_version;
 }
 
-MirrorState load_state(ObjectStore& store, std::uint64_t version) {
-  const MirrorState damaged_state{MirrorRole::kDamaged};
-  MirrorState state = load_intact_record<MirrorState>(store, format_state_key(version), damaged_state)
-                          .value_or(damaged_state);
-  state.version = version;
+std::optional<MirrorState> find_state(ObjectStore& store, std::uint64_t version) {
+  std::optional<MirrorState> state =
+      load_intact_record<MirrorState>(store, format_state_key(version), MirrorState{MirrorRole::kDamaged});
+  if (state) state->version = version;
   return state;
+}
+
+MirrorState load_state(ObjectStore& store, std::uint64_t version) {
+  return find_state(store, version).value_or(MirrorState{.role = MirrorRole::kDamaged, .version = version});
 }
 
 }  // namespace
 
 MirrorState MirrorStateLog::read_state(ObjectStore& store) {
-  MirrorState known_state = get_state();
+  const MirrorState known_state = get_state();
+  bool is_unchanged = false;  // Another store may have replaced this one.
+  bool has_successor = false;
   if (known_state.version > 0) {
-    bool is_unchanged = false;  // Another store may have replaced this one.
-    bool has_successor = false;
     store.run_jobs(std::to_array<BlockingJob>(
-        {[&] {
-           is_unchanged =
-               store.read_record(format_state_key(known_state.version)) == encode_record(known_state);
-         },
-         [&] { has_successor = store.read_record(format_state_key(known_state.version + 1)).has_value(); }}));
-    if (is_unchanged && !has_successor) return known_state;
+        {[&] { is_unchanged = find_state(store, known_state.version) == known_state; },
+         [&] { has_successor = find_state(store, known_state.version + 1).has_value(); }}));
   }
-  const std::uint64_t version = read_last_version(store);
-  if (version < known_state.version) {
-    throw Error(ErrorCode::kUnavailable, "{} has vanished",
-                store.format_location(format_state_key(known_state.version)));
+  MirrorState state = known_state;
+  if (!is_unchanged || has_successor) {
+    const std::uint64_t version = read_last_version(store);
+    if (version > 0) store.sync_records(kMirrorStatesKey);
+    state = version == 0 ? MirrorState() : load_state(store, version);
   }
-  if (version == 0) return known_state;
-  store.sync_records(kMirrorStatesKey);
-  MirrorState state = load_state(store, version);
   const std::scoped_lock lock(mutex_);
-  if (state.version >= state_.version) state_ = std::move(state);
+  if (state.version < known_state.version && !state.is_following() && !is_earlier_state_allowed_) {
+    if (!restored_version_) restored_version_ = state.version;
+    if (state.version <= *restored_version_ || known_state.is_mirror()) {
+      throw Error(ErrorCode::kUnavailable, "{} has vanished",
+                  store.format_location(format_state_key(known_state.version)));
+    }
+  }
+  restored_version_.reset();
+  is_earlier_state_allowed_ = false;
+  if (state.version > state_.version || state_ == known_state) state_ = std::move(state);
   return state_;
+}
+
+void MirrorStateLog::allow_earlier_state() {
+  const std::scoped_lock lock(mutex_);
+  is_earlier_state_allowed_ = true;
+}
+
+void MirrorStateLog::check_attachment(ObjectStore& primary) {
+  const MirrorState state = get_state();
+  if (!state.forbids_unmirrored_confirmation() && find_state(primary, state.version + 1)) read_state(primary);
 }
 
 MirrorState MirrorStateLog::get_state() const {
@@ -77,6 +95,12 @@ MirrorState MirrorStateLog::change_role(ObjectStore& store, MirrorState state, M
   state.role = role;
   state.is_copied = false;
   return append_state(store, state);
+}
+
+std::uint64_t read_store_inode(const ArchiveConfig& config, FileSystem& file_system) {
+  return config.store.starts_with("s3://")
+             ? 0
+             : read_inode_number(file_system, Path(config.store) / kIdCopiesKey);
 }
 
 bool was_promoted(ObjectStore& mirror, std::uint64_t attachment_id) {
@@ -101,8 +125,7 @@ void require_primary_role(GuardedStore& store, MirrorStateLog& states) {
     cause =
         fmt::format("its mirror {} was promoted: start this node with a cluster file that names that store",
                     state.peer_store);
-  } else if (state.is_following() || state.role == MirrorRole::kDetached ||
-             state.role == MirrorRole::kFenced) {
+  } else if (state.is_mirror()) {
     cause = fmt::format("it is a mirror of {}: run `obt archive promote` first", state.peer_store);
   } else {
     return;

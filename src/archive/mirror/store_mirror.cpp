@@ -1,16 +1,17 @@
 #include "archive/mirror/store_mirror.h"
 
+#include <bit>
 #include <ranges>
 
 #include "archive/backup/shard_copy.h"
 #include "archive/backup/transfer_state_copy.h"
 #include "archive/files/catalog_indexer.h"
+#include "archive/mirror/mirror_history.h"
 #include "archive/publication/archive.h"
 #include "archive/publication/publication_log.h"
 #include "archive/recovery/archive_identity.h"
 #include "archive/shards/shard_records.h"
 #include "archive/status/status_text.h"
-#include "base/core/rounding.h"
 #include "format/manifest/base_key.h"
 
 namespace obt {
@@ -20,6 +21,7 @@ constexpr std::uint64_t kMaximumWindowSize = 64;
 // They bound the memory of all copies. A large file has up to 13 parts in memory.
 constexpr int kMaximumSmallFileCount = 64;
 constexpr int kMaximumLargeFileCount = 4;
+constexpr std::uint64_t kFirstDamageRetryCount = 32;  // A power of two.
 constexpr std::size_t kMaximumRememberedPayloadCount = 65'536;
 
 struct FileSlotReleaser {
@@ -30,12 +32,12 @@ bool has_log_record(ObjectStore& store, const std::string& log_key, std::uint64_
   return store.read_record(RecordLog(store, log_key).format_key(index)).has_value();
 }
 
-void throw_first_error(const ArchiveCopyResult& result) {
+}  // namespace
+
+void StoreMirror::throw_first_error(const ArchiveCopyResult& result) {
   if (result.errors.empty()) return;
   throw Error(ErrorCode::kIo, "{} (error_count={})", result.errors.front(), result.errors.size());
 }
-
-}  // namespace
 
 std::uint64_t probe_log_end(ObjectStore& store, const std::string& log_key, std::uint64_t index) {
   std::uint64_t step = 1;
@@ -67,12 +69,63 @@ StoreMirror::StoreMirror(MirrorEnvironment environment)
 }
 
 MirrorState StoreMirror::check_state() {
+  MirrorState state;
+  try {
+    state = check_role();
+  } catch (const Error&) {
+    record_interruption();
+    throw;
+  }
+  check_history();
+  return state;
+}
+
+void StoreMirror::record_interruption() {
+  is_history_checked_ = false;
+  ++interruption_count_;
+  const std::scoped_lock lock(mutex_);
+  cursor_.reset();
+  copied_epoch_ = 0;
+  copied_payload_digests_.clear();
+}
+
+void StoreMirror::check_history() {
+  const std::scoped_lock lock(history_mutex_);
+  const bool is_expired = is_foreign_record_expired_.exchange(false) && foreign_key_;
+  if (!is_history_checked_.exchange(true) || is_expired) {
+    try {
+      check_role();  // An unmounted mirror has no foreign record either.
+      foreign_key_ = find_foreign_record(primary_, mirror_, environment_.uses_threads);
+    } catch (const Error&) {
+      is_history_checked_ = false;
+      throw;
+    }
+  }
+  if (foreign_key_) {
+    throw Error(ErrorCode::kAlreadyExists, "it has the record {}, which this store has lost or never had",
+                *foreign_key_);
+  }
+}
+
+void StoreMirror::record_primary_inode(const MirrorState& state) {
+  if (state.primary_inode != 0) return;
+  MirrorState next_state = state;
+  next_state.primary_inode = read_store_inode(environment_.config, environment_.file_system);
+  const std::shared_lock staging_lock(staging_mutex_);
+  if (next_state != state) states_.append_state(mirror_, next_state);
+}
+
+MirrorState StoreMirror::check_role() {
   MirrorState state = read_state();
   if (state.is_following() && state.attachment_id == environment_.attachment_id) {
     // A snapshot of the primary has its attachment_id. Gateways may reach one store by different endpoints.
-    if (state.peer_store == environment_.config.store) return state;
+    const bool has_same_path = state.peer_store == environment_.config.store;
+    if (has_same_path &&
+        state.has_primary_inode(read_store_inode(environment_.config, environment_.file_system)))
+      return state;
     throw Error(ErrorCode::kUnavailable,
-                "it follows {}; if this store replaces that, run `obt archive format`", state.peer_store);
+                "it follows {}{}; if this store replaces that, run `obt archive format`",
+                has_same_path ? "another directory at the path " : "", state.peer_store);
   }
   throw Error(ErrorCode::kUnavailable, "{}",
               state.version == 0                    ? "it is empty, or is not mounted"
@@ -90,14 +143,18 @@ void StoreMirror::change_role(const MirrorState& state, MirrorRole role) {
 // primary its role before the mirror is complete, so the mirror is read first.
 void StoreMirror::detach_unused_mirror(MirrorStateLog& primary_states) {
   const MirrorState state = read_state();
-  if (!state.is_following() || !state.has_peer(environment_.config)) return;
+  if (!state.is_following() || !state.has_peer(environment_.config) ||
+      !state.has_primary_inode(read_store_inode(environment_.config, environment_.file_system)))
+    return;
   const MirrorState primary_state = primary_states.read_state(primary_);
   const bool is_unused = state.attachment_id == primary_state.attachment_id
                              ? primary_state.role == MirrorRole::kUnmirrored
                              : state.role == MirrorRole::kComplete &&
                                    !primary_state.forbids_unmirrored_confirmation() &&
                                    read_archive_ids(mirror_) == read_archive_ids(primary_);
-  if (is_unused) states_.change_role(mirror_.get_unguarded_store(), state, MirrorRole::kDetached);
+  // A mirror that is ahead of its primary may have the only copy of what was confirmed.
+  if (is_unused && !find_foreign_record(primary_, mirror_.get_unguarded_store(), environment_.uses_threads))
+    states_.change_role(mirror_.get_unguarded_store(), state, MirrorRole::kDetached);
 }
 
 void StoreMirror::cancel_copies() {
@@ -156,6 +213,7 @@ std::uint64_t StoreMirror::find_mirror_end(const std::string& log_key,
     index = get_first_index(log_key, /*should_reload=*/true);
     end_index = probe_log_end(mirror_, log_key, index);
   }
+  if (known_index && end_index < *known_index) record_interruption();
   if (end_index == known_index || end_index == 0) return end_index;
 
   // If the last record is equal, the stores have the same history.
@@ -191,6 +249,7 @@ LogCopyProgress StoreMirror::copy_records(const LogCopyTask& task) {
   try {
     return copy_next_records(task);
   } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kAlreadyExists) is_history_checked_ = false;
     if (error.get_code() != ErrorCode::kStorageExhausted || !free_deleted_files()) throw;
   }
   return copy_next_records(task);
@@ -235,11 +294,10 @@ void StoreMirror::copy_snapshots(const std::string& log_key, Range indices) {
   }
 }
 
-// Unlike a backup, it writes no commit without its files, unless the primary has recorded their deletion.
-std::set<std::string> StoreMirror::copy_batches(const std::string& log_key, UnwrittenRecords records) {
-  const std::string node_name = Path(log_key).filename();
-  std::map<std::string, Manifest> manifests;  // By the key of the file.
-  for (const auto& [key, record] : records) {
+std::map<std::string, Manifest> StoreMirror::list_published_files(const std::string& node_name,
+                                                                  const UnwrittenRecords& commits) {
+  std::map<std::string, Manifest> manifests;
+  for (const auto& [key, record] : commits) {
     for (const Decision& decision : decode_record<CommitRecord>(key, record.value()).decisions) {
       const Manifest& manifest = decision.manifest;
       if ((decision.kind == DecisionKind::kPublish || decision.kind == DecisionKind::kRecover) &&
@@ -247,6 +305,13 @@ std::set<std::string> StoreMirror::copy_batches(const std::string& log_key, Unwr
         manifests[format_decided_key(node_name, manifest, decision.sequence)] = manifest;
     }
   }
+  return manifests;
+}
+
+// Unlike a backup, it writes no commit without its files, unless the primary has recorded their deletion.
+std::set<std::string> StoreMirror::copy_batches(const std::string& log_key, UnwrittenRecords records) {
+  const std::string node_name = Path(log_key).filename();
+  const std::map<std::string, Manifest> manifests = list_published_files(node_name, records);
   StoreCopier copier = create_copier();
   std::mutex mutex;
   std::map<std::string, std::string> staging_names;  // By key, of the files that are not exposed.
@@ -262,8 +327,8 @@ std::set<std::string> StoreMirror::copy_batches(const std::string& log_key, Unwr
       if (error.get_code() == ErrorCode::kUnavailable) throw;
       if (is_deleted(node_name, manifest.id)) return std::nullopt;
       if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kMalformedData) throw;
-      throw Error(error.get_code(), "{}; repair that file, or run `obt rm {}`", error.what(),
-                  to_string(manifest.id));
+      throw Error(error.get_code(), "push {} cannot be copied, because {}", to_string(manifest.id),
+                  error.what());
     }
   };
   const auto expose = [&](const StagedCopy& copy) {
@@ -283,28 +348,38 @@ std::set<std::string> StoreMirror::copy_batches(const std::string& log_key, Unwr
   return copied_keys;
 }
 
+// The damage of a file shows only at the end of its copy. While its fingerprint is unchanged, the number of
+// requests between two copies doubles.
 std::optional<StagedCopy> StoreMirror::stage_file(StoreCopier& copier, const std::string& key,
                                                   const Content& content) {
+  const ObjectDescriptor descriptor{key, content.sha256, content.is_directory};
+  std::unique_lock lock(mutex_);
+  auto damage = damaged_files_.extract(key);
+  lock.unlock();
+  if (damage && primary_.read_fingerprint(descriptor).value != damage.mapped().fingerprint) damage = {};
+  if (damage && !std::has_single_bit(++damage.mapped().request_count + kFirstDamageRetryCount)) {
+    lock.lock();
+    throw Error(damaged_files_.insert(std::move(damage)).position->second.error);
+  }
   auto& slots = content.size_bytes > kMinimumPartBytes ? large_file_slots_ : small_file_slots_;
   slots.acquire();
   const std::unique_ptr<std::counting_semaphore<>, FileSlotReleaser> slot(&slots);
-  return copier.stage_object({key, content.sha256, content.is_directory}, &content);
+  try {
+    return copier.stage_object(descriptor, &content);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kMalformedData) throw;
+    const DamagedFile file{primary_.read_fingerprint(descriptor).value, error,
+                           damage ? damage.mapped().request_count : 0};
+    lock.lock();
+    damaged_files_.insert_or_assign(key, file);
+    throw;
+  }
 }
 
 bool StoreMirror::is_deleted(const std::string& node_name, const TransferId& id) {
   index_new_records(environment_.catalog, primary_, node_name);
   files_.apply_new_deletions();
   return environment_.catalog.read_status(id).value_or(TransferStatus()).is_deleted;
-}
-
-bool StoreMirror::has_file(const TransferStatus& push) {
-  const Content& content = push.content.value();
-  const Range last_byte{subtract_saturating(content.size_bytes, 1), content.size_bytes};
-  if (last_byte.empty()) return false;  // Hashing it costs nothing.
-  std::uint64_t read_bytes = 0;
-  mirror_.read_object_range({format_file_key(push), content.sha256, content.is_directory}, last_byte,
-                            [&](ByteView bytes) { read_bytes += bytes.size(); });
-  return read_bytes == last_byte.size();
 }
 
 std::set<TransferId> StoreMirror::ensure_files(const std::vector<TransferStatus>& pushes) {
@@ -373,7 +448,7 @@ void StoreMirror::copy_store() {
 }
 
 // Each put creates a sequence key, and each replacement or deletion a retirement. The end of a recompression
-// or a collection removes a job or a retirement.
+// or a collection removes a job or a retirement. The mirror's keys show that it was restored.
 void StoreMirror::copy_unlogged_state(bool is_forced) {
   check_state();
   const std::shared_lock staging_lock(staging_mutex_);
@@ -383,6 +458,7 @@ void StoreMirror::copy_unlogged_state(bool is_forced) {
   KeyList change_keys;
   for (const char* key : {kShardSequenceKey, kShardRetirementsKey, kShardJobsKey, kPulledBasesKey})
     std::ranges::move(primary_.list_descendants(key, 1), std::back_inserter(change_keys));
+  std::ranges::move(mirror_.list_descendants(kShardSequenceKey, 1), std::back_inserter(change_keys));
   std::unique_lock lock(mutex_);
   const bool has_changed = shard_change_keys_ != change_keys;
   // A put that was under way during the last copy has changed no key since.

@@ -55,7 +55,11 @@ class StoreMirror {
   explicit StoreMirror(MirrorEnvironment environment);  // It sends no request.
 
   MirrorState read_state() { return states_.read_state(mirror_); }
-  MirrorState check_state();  // Throws unless the mirror follows this primary.
+  MirrorState check_state();  // Throws unless the mirror follows this primary. It includes check_history().
+  // Throws kAlreadyExists if the mirror has a foreign record. It compares the stores only at first, after an
+  // interruption and after expire_foreign_record().
+  void check_history();
+  void record_primary_inode(const MirrorState& state);  // If the attachment has not.
   void change_role(const MirrorState& state, MirrorRole role);
   // Records in the mirror that the primary confirms without it, if so. primary_states are the primary's.
   void detach_unused_mirror(MirrorStateLog& primary_states);
@@ -69,6 +73,12 @@ class StoreMirror {
   bool has_file(const TransferStatus& push);  // With its last byte.
   // Gives those names the versions that they have in the primary, and then calls check_state().
   void confirm_shard_names(const std::vector<std::string>& objects);
+  void confirm_shard_prefix(const std::string& prefix);  // The same for its names that the primary lacks.
+
+  // Copies the log to its end, and the earlier records and files that the mirror has lost. Returns false if
+  // the log waits for another.
+  bool repair_log(const std::string& log_key);
+  void repair_shards();  // It includes copy_unlogged_state().
 
   void copy_store();  // As `obt archive copy` does. Throws the first error of an object.
   // Copies the plan and the results of recompression and collection. It lists the shards only if they have
@@ -79,6 +89,9 @@ class StoreMirror {
 
   // These do not block.
   void cancel_copies();  // Running and later calls throw.
+  void expire_foreign_record() { is_foreign_record_expired_ = true; }
+  // How often the mirror has been unreadable or behind an earlier position, and so may have lost anything.
+  std::uint64_t get_interruption_count() const { return interruption_count_; }
   const ArchiveConfig& get_config() const { return environment_.config; }
   std::uint64_t get_attachment_id() const { return environment_.attachment_id; }
 
@@ -91,6 +104,17 @@ class StoreMirror {
     std::map<std::string, std::uint64_t> awaited_ends;
   };
 
+  struct DamagedFile {
+    std::uint64_t fingerprint = 0;
+    Error error;
+    std::uint64_t request_count = 0;  // Since the damage was found.
+  };
+
+  static void throw_first_error(const ArchiveCopyResult& result);
+  static std::map<std::string, Manifest> list_published_files(const std::string& node_name,
+                                                              const UnwrittenRecords& commits);  // By key.
+  MirrorState check_role();
+  void record_interruption();
   StoreCopier create_copier();
   LogState& get_log_state(const std::string& log_key);
   LogCopyProgress copy_next_records(const LogCopyTask& task);
@@ -103,6 +127,7 @@ class StoreMirror {
   std::optional<StagedCopy> stage_file(StoreCopier& copier, const std::string& key, const Content& content);
   bool is_deleted(const std::string& node_name, const TransferId& id);
   void copy_pull_references(const UnwrittenRecords& records);
+  void repair_files(const std::string& node_name, const UnwrittenRecords& commits);  // In mirror_repair.cpp.
   // In deletion_mirroring.cpp.
   std::uint64_t copy_deletions(LogState& log, std::uint64_t first_index, const UnwrittenRecords& records);
   std::map<std::string, std::uint64_t> list_ends_to_await(const UnwrittenRecords& records);
@@ -122,6 +147,12 @@ class StoreMirror {
   std::counting_semaphore<> small_file_slots_;
   std::counting_semaphore<> large_file_slots_;
 
+  std::atomic<std::uint64_t> interruption_count_ = 0;
+  std::atomic<bool> is_history_checked_ = false;  // Since the last interruption.
+  std::atomic<bool> is_foreign_record_expired_ = false;
+  std::mutex history_mutex_;
+  std::optional<std::string> foreign_key_;
+
   std::mutex freeing_mutex_;
   std::uint64_t freed_end_index_ = 0;  // free_deleted_files() has finished the deletions before it.
 
@@ -130,8 +161,9 @@ class StoreMirror {
   std::optional<CopyCursor> cursor_;  // Of the last copy_store(), by any gateway.
   std::uint64_t copied_epoch_ = 0;
   std::set<Sha256Digest> copied_payload_digests_;
-  std::optional<KeyList> shard_change_keys_;  // When the shards were last copied.
-  bool are_shards_settled_ = false;           // Those keys were the same at the copy before that.
+  std::map<std::string, DamagedFile> damaged_files_;  // Of the primary, by key.
+  std::optional<KeyList> shard_change_keys_;          // When the shards were last copied.
+  bool are_shards_settled_ = false;                   // Those keys were the same at the copy before that.
 };
 
 // The first index from `index` on that has no record. It probes keys, because the time to list a log grows

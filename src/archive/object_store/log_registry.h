@@ -1,6 +1,7 @@
 // What all readers of the archive's logs in one process share: the epoch, and the receipts.
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <set>
 
@@ -48,7 +49,13 @@ class LogRegistry {
   // The highest next_index of the log's verified receipts in `epoch`, or 0.
   std::uint64_t get_verified_end(const std::string& log, std::uint64_t epoch) const;
 
+  // `check` blocks, and throws Error. It runs after each append, and before any other confirmation of what
+  // the store holds. Set it before other threads use the store.
+  void set_confirmation_check(std::function<void()> check) { confirmation_check_ = std::move(check); }
+  void run_confirmation_check() const { confirmation_check_(); }
+
  private:
+  std::function<void()> confirmation_check_ = [] {};
   mutable std::mutex mutex_;
   std::shared_ptr<const Epoch> epoch_ = std::make_shared<Epoch>();
   std::map<std::string, Receipt> receipts_;

@@ -125,7 +125,9 @@ LogSegment<Bytes> RecordLog::read_encoded_records(LogPosition position) const {
 std::optional<LogPosition> RecordLog::create_record(const LogPosition& position, ByteView record) const {
   if (!store_.create_record(format_key(position.next_index), record)) return std::nullopt;
   const LogPosition end = advance_position(position, record);
-  if (registry_ != nullptr) registry_->raise_receipt({key_, end});
+  if (registry_ == nullptr) return end;
+  registry_->raise_receipt({key_, end});
+  registry_->run_confirmation_check();
   return end;
 }
 

@@ -15,6 +15,8 @@ inline constexpr const char* kPublicationLogsKey = "records";
 inline constexpr const char* kPullLogsKey = "pulls";
 inline constexpr const char* kFleetLogsKey = "logs";
 inline constexpr const char* kDeletionLogKey = "deletions";
+inline constexpr const char* kMoveLogKey =
+    "logs/moves";  // It gets a record when the store's location changes.
 inline constexpr const char* kLogNodesKey = "log_nodes";      // See log_assignment.h.
 inline constexpr const char* kShardListsKey = "shard_lists";  // The records of pull logs refer to them.
 inline constexpr std::string_view kSnapshotSuffix = ".snapshot";

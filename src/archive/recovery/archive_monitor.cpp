@@ -22,6 +22,13 @@ constexpr std::string_view kRecoveriesRecord = "recovered_gateways";
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 2s;
 
+struct MoveRecord {
+  std::string store;
+  std::string unique_name;  // Two moves to one location have different receipts.
+
+  OBT_FIELDS(store, unique_name)
+};
+
 Receipt create_epoch_receipt(std::uint64_t epoch) { return {kDeletionLogKey, {.epoch = epoch}}; }
 
 }  // namespace
@@ -33,6 +40,7 @@ ArchiveMonitor::ArchiveMonitor(NodeContext& context, GuardedStore& store, StoreM
       migrate_store_(std::move(migrate_store)),
       memory_(read_node_record<Memory>(context.store, kMemoryRecord)),
       recovered_epochs_(read_node_record<std::map<NodeId, std::uint64_t>>(context.store, kRecoveriesRecord)) {
+  registry_.set_confirmation_check([this] { mirror_states_.check_attachment(store_); });
   for (const Receipt& receipt : memory_.failed_receipts) registry_.request_verification(receipt);
   // A rollback must be noticed before the first request, also in the log of a former name, which no publisher
   // reads.
@@ -61,6 +69,14 @@ Receipt ArchiveMonitor::get_receipt(const std::string& log_key) const {
   return receipt && receipt->is_newer_than(start) ? *receipt : start;
 }
 
+std::optional<std::uint64_t> ArchiveMonitor::find_attachment_id() const {
+  const MirrorState state = mirror_states_.get_state();
+  if (!has_found_primary_ || !get_failed_receipts().empty() || state.is_mirror() ||
+      state.role == MirrorRole::kDamaged)
+    return std::nullopt;
+  return state.is_attached() || state.role == MirrorRole::kSuperseded ? state.attachment_id : 0;
+}
+
 // The record outlasts a restart during which that gateway is down.
 void ArchiveMonitor::record_recovery(NodeId gateway, std::uint64_t epoch) {
   if (std::exchange(recovered_epochs_[gateway], epoch) != epoch && gateway != context_.self)
@@ -74,7 +90,9 @@ void ArchiveMonitor::accept_store(EventLoop::Completion completion) {
 
 ArchiveMonitor::Probe ArchiveMonitor::create_probe() {
   const std::optional<std::uint64_t>& configured_id = context_.cluster.archive.id;
-  Probe probe{.expected_ids = configured_id ? ArchiveIds{*configured_id} : memory_.ids};
+  Probe probe{.expected_ids = configured_id ? ArchiveIds{*configured_id} : memory_.ids,
+              .has_unlogged_move = !memory_.store.empty() && memory_.store != context_.cluster.archive.store,
+              .is_store_accessible = !obstacle_};
   registry_.request_routine_verification();
   registry_.request_verification(create_epoch_receipt(memory_.epoch));
   if (acceptances_.empty()) return probe;
@@ -110,8 +128,11 @@ void ArchiveMonitor::run_probe(Probe& probe) {
   const StoreIdentity identity = read_store_identity(store);
   probe.store_ids = identity.ids;
   if (!probe.has_expected_id()) return;
-  if (!identity.has_usable_format(migrated_format_))
+  require_primary_role(store_, mirror_states_);
+  if (!identity.has_usable_format(migrated_format_)) {
     store_.refuse_access(StoreAccess::kAny, "the store has not been converted to this release's format");
+    probe.is_store_accessible = false;
+  }
   if (identity.format.value_or(kStoreFormat) != kStoreFormat || !was_intact || probe.closed_logs) {
     migrate_store_(store);
     migrated_format_ = read_store_identity(store).format.value_or(kStoreFormat);
@@ -132,7 +153,9 @@ void ArchiveMonitor::run_probe(Probe& probe) {
   }
   // At first, and after a failed write, the probe writes too: the store may be full or read-only.
   const std::uint64_t failed_write_count = store_.get_failed_write_count();
-  if (checked_failure_count_ == failed_write_count || !probe.failed_receipts.empty()) return;
+  if (!probe.failed_receipts.empty()) return;
+  update_move_log(probe);
+  if (checked_failure_count_ == failed_write_count) return;
   if (store.read_record(kCopyCursorKey)) store.remove_record(kCopyCursorKey);
   check_store(store, name_);
   store_.refill_reserve();
@@ -162,6 +185,22 @@ void ArchiveMonitor::verify_receipts(Probe& probe) {
   std::erase(receipts, Receipt());
   probe.failed_receipts = std::move(receipts);
   probe.has_compared_receipts = true;
+}
+
+// The former store lacks the new record, so the receipt stops each gateway that still uses that store. The
+// log is read through the guard, which refuses access while there is an obstacle.
+void ArchiveMonitor::update_move_log(Probe& probe) {
+  const std::uint64_t epoch = probe.epoch->number;
+  if (!probe.is_store_accessible || epoch != get_epoch() ||
+      (move_log_epoch_ == epoch && !probe.has_unlogged_move))
+    return;
+  const RecordLog log(store_, kMoveLogKey);
+  LogProgress progress;
+  while (!progress.is_at_end) progress = log.read_records<MoveRecord>(progress.end);
+  move_log_epoch_ = epoch;
+  if (!probe.has_unlogged_move) return;
+  const MoveRecord record{store_.format_location(kIdentityKey), store_.create_staging_name()};
+  probe.has_unlogged_move = !log.append_record(progress.end, record).is_appended;
 }
 
 // A store that completes other requests is only busy.
@@ -201,7 +240,9 @@ void ArchiveMonitor::handle_probe_result(Probe probe) {
                Probe{.expected_ids = ids, .store_ids = identity.ids}.has_expected_id();
       });
   probe.failed_receipts.resize(std::min(probe.failed_receipts.size(), kMaximumReceiptCount));
-  const Memory memory{probe.store_ids, std::max(memory_.epoch, probe.epoch->number), probe.failed_receipts};
+  has_found_primary_ = true;
+  const Memory memory{probe.store_ids, std::max(memory_.epoch, probe.epoch->number), probe.failed_receipts,
+                      probe.has_unlogged_move ? memory_.store : context_.cluster.archive.store};
   if (std::exchange(memory_, memory) != memory) {
     put_node_record(context_.store, kMemoryRecord, memory_);
     context_.store.request_commit([] {});
@@ -209,6 +250,7 @@ void ArchiveMonitor::handle_probe_result(Probe probe) {
   if (probe.epoch->number > get_epoch()) {
     spdlog::info("event=archive_epoch_found epoch={}", probe.epoch->number);
     registry_.set_epoch(*probe.epoch);
+    mirror_states_.allow_earlier_state();  // The operator has accepted the store as it is.
     listener_->handle_new_epoch();
   }
   const std::optional<ArchiveObstacle> obstacle =
@@ -244,13 +286,27 @@ ArchiveObstacle ArchiveMonitor::explain_identity(const Probe& probe) const {
 
 ArchiveObstacle ArchiveMonitor::explain_rollback(const Probe& probe) const {
   const auto& [log, position] = probe.failed_receipts.front();
+  const std::string acceptance = "obt archive accept --node " + name_;
+  std::string remedy = "Put the records back, or continue without them: " + acceptance;
+  if (std::ranges::count(probe.failed_receipts, kMoveLogKey, &Receipt::log) > 0) {
+    remedy =
+        "The archive has moved to another store: start this node with a cluster file that names that store. "
+        "To give up what only that store has, run: " +
+        acceptance;
+  } else if (context_.cluster.archive.mirror || mirror_states_.get_state().is_attached()) {
+    remedy =
+        "Put the records back. Or make the mirror, which has what was confirmed, the `store` of [archive], "
+        "and "
+        "run `obt archive promote`. If it lacks them too, run: " +
+        acceptance;
+  }
   return {kStoreRolledBack,
           fmt::format("store {} was rolled back or has lost records: {} is missing, damaged or different",
                       context_.cluster.archive.store,
                       position.epoch > probe.epoch->number
                           ? fmt::format("the record of epoch {}", position.epoch)
                           : RecordLog(store_, log).format_key(position.next_index - 1)),
-          fmt::format("Put the records back, or continue without them: obt archive accept --node {}", name_)};
+          remedy};
 }
 
 // A rollback stays reported, because only a successful probe can show that it has ended.

@@ -1,7 +1,8 @@
-// Decides whether a gateway may use its store: it must have the fleet's identity, and match every receipt.
-// See journal/archive-epochs.md.
+// Decides whether a gateway may use its store: it must have the fleet's identity and the role of a primary,
+// and match every receipt. See journal/archive-epochs.md.
 #pragma once
 
+#include "archive/mirror/mirror_state.h"
 #include "archive/object_store/guarded_store.h"
 #include "archive/recovery/archive_identity.h"
 #include "custody/messaging/node_context.h"
@@ -48,20 +49,26 @@ class ArchiveMonitor {
   void record_recovery(NodeId gateway, std::uint64_t epoch);
   // Begins an epoch: the operator declares that the store is the archive, whatever it lacks.
   void accept_store(EventLoop::Completion completion);
-  void repeat_store_check() { was_store_intact_ = false; }  // The next probe calls migrate_store again.
+  // The store's role. Each probe reads it, and so does each confirmation that waits for no mirror.
+  MirrorStateLog& get_mirror_states() { return mirror_states_; }
+  // Of the store's mirror, or 0 without one. nullopt unless the store is known to be the fleet's primary.
+  std::optional<std::uint64_t> find_attachment_id() const;
 
  private:
   struct Memory {
     ArchiveIds ids;  // They identify the store while the cluster file has no id.
     std::uint64_t epoch = 0;
     std::vector<Receipt> failed_receipts;
+    std::string store;  // Its location, once the fleet's move to it is logged.
 
     bool operator==(const Memory&) const = default;
-    OBT_FIELDS(ids, kRetiredField<std::vector<Bytes>>, epoch, failed_receipts)
+    OBT_FIELDS(ids, kRetiredField<std::vector<Bytes>>, epoch, failed_receipts, store)
   };
   struct Probe {
     ArchiveIds expected_ids;
     std::optional<std::set<std::string>> closed_logs;  // Set if the probe is to begin an epoch.
+    bool has_unlogged_move = false;  // This gateway has used the archive at another location.
+    bool is_store_accessible = false;
     // The results.
     ArchiveIds store_ids;
     std::uint64_t store_format = kStoreFormat;
@@ -80,9 +87,10 @@ class ArchiveMonitor {
   }
   Probe create_probe();
   void start_probe();
-  // Both run on a worker thread, one probe at a time.
+  // These three run on a worker thread, one probe at a time.
   void run_probe(Probe& probe);
   void verify_receipts(Probe& probe);
+  void update_move_log(Probe& probe);
   void finish_probe(Probe probe, const std::optional<Error>& error);
   void handle_probe_result(Probe probe);
   void handle_probe_timeout();
@@ -98,16 +106,19 @@ class ArchiveMonitor {
   const std::string name_ = context_.get_name(context_.self);
   ArchiveListener null_listener_;
   ArchiveListener* listener_ = &null_listener_;
+  MirrorStateLog mirror_states_;
   Memory memory_;
   std::map<NodeId, std::uint64_t> recovered_epochs_;
   std::optional<ArchiveObstacle> obstacle_;
   std::vector<EventLoop::Completion> acceptances_;
   std::uint64_t success_count_ = 0;  // The store's, when the last probe or its timeout started.
   std::optional<std::uint64_t> checked_failure_count_;  // For run_probe().
+  std::optional<std::uint64_t> move_log_epoch_;         // Likewise. The epoch in which it has read that log.
   // Likewise. After any fault the migration is repeated, because a restore may have brought old records.
   std::atomic<bool> was_store_intact_ = false;
   std::uint64_t migrated_format_ = kStoreFormat;  // Lower only if the store had no space for the new number.
   bool is_store_identified_ = false;
+  bool has_found_primary_ = false;  // At any time since the start.
   bool is_store_readable_ = false;
   bool is_probing_ = false;
   Timer probe_timer_{context_.loop, [this] { start_probe(); }};

@@ -16,12 +16,14 @@ struct ReceiptUpdate {
   std::vector<Receipt> new_receipts;
   std::vector<Receipt> verified_receipts;  // Of the node's report. The store matched them all at one time.
   bool is_recovering = false;  // The gateway has yet to log, in this epoch, the outcomes that only it has.
+  std::optional<std::uint64_t>
+      attachment_id;  // See ArchiveMonitor::find_attachment_id(). Sent when it changes.
 
   std::optional<std::uint64_t> find_epoch() const {
     return generation == 0 ? std::nullopt : std::optional(generation - 1);
   }
   OBT_FIELDS(kRetiredField<Bytes>, is_report_requested, generation, new_receipts, verified_receipts,
-             is_recovering)
+             is_recovering, attachment_id)
 };
 
 // To a gateway: the receipts that the sender holds.

@@ -27,6 +27,9 @@ void ReceiptIssuer::handle_contact_change(NodeId peer, ContactState state) {
   reported_peers_.erase(peer);
   // Only the stations may now know of that gateway's last records.
   if (context_.is_gateway(peer) && state != ContactState::kOpen) reported_peers_.clear();
+  // This gateway and its store may be lost before the next probe.
+  if (state == ContactState::kOpen && !context_.is_orbital(peer) && monitor_.find_attachment_id() > 0U)
+    send_updates();
 }
 
 void ReceiptIssuer::handle_report(const MessageOrigin& origin, const ReceiptReport& report) {
@@ -75,7 +78,9 @@ void ReceiptIssuer::send_updates() {
   if (monitor_.get_obstacle()) return;
   const std::uint64_t generation = monitor_.get_epoch() + 1;
   const bool is_recovering = !monitor_.has_recovered(context_.self);
-  const std::pair state(generation, is_recovering);
+  const std::optional<std::uint64_t> attachment_id = monitor_.find_attachment_id();
+  const Receipt move_receipt = monitor_.get_receipt(kMoveLogKey);
+  const std::tuple state(generation, is_recovering, attachment_id, move_receipt);
   if (std::exchange(announced_state_, state) != state) informed_peers_.clear();
   const std::vector<Receipt> unverified = registry_.list_unverified_receipts();
   std::erase_if(unanswered_reports_, [&](const auto& report) {
@@ -89,10 +94,15 @@ void ReceiptIssuer::send_updates() {
   });
   std::map<NodeId, std::vector<Receipt>> assigned_receipts = assign_raised_receipts();
   for (const NodeId peer : peers_.get_open_peers()) {
-    const std::vector<Receipt>& receipts = assigned_receipts[peer];
-    const bool is_report_requested = !reported_peers_.contains(peer);
-    if (informed_peers_.insert(peer).second || is_report_requested || !receipts.empty())
-      router_.send_message(peer, ReceiptUpdate{is_report_requested, generation, receipts, {}, is_recovering});
+    ReceiptUpdate update{
+        !reported_peers_.contains(peer), generation, assigned_receipts[peer], {}, is_recovering};
+    const bool is_uninformed = informed_peers_.insert(peer).second;
+    if (is_uninformed && !context_.is_orbital(peer)) {
+      update.attachment_id = attachment_id;
+      if (move_receipt.position.next_index > 0) update.new_receipts.push_back(move_receipt);
+    }
+    if (is_uninformed || update.is_report_requested || !update.new_receipts.empty())
+      router_.send_message(peer, update);
   }
 }
 

@@ -27,7 +27,8 @@ class ReceiptIssuer {
   std::map<NodeId, std::vector<Receipt>> unanswered_reports_;  // Those that have superseded receipts.
   std::set<NodeId> reported_peers_;                            // Since their contacts opened.
   std::set<NodeId> informed_peers_;                            // They know announced_state_.
-  std::pair<std::uint64_t, bool> announced_state_;             // ReceiptUpdate::generation and is_recovering.
+  // ReceiptUpdate::generation, is_recovering and attachment_id, and the receipt of the last move.
+  std::tuple<std::uint64_t, bool, std::optional<std::uint64_t>, Receipt> announced_state_;
 };
 
 }  // namespace obt

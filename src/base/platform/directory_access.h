@@ -14,5 +14,6 @@ bool is_same_device(FileSystem& file_system, const Path& first_path, const Path&
 // written, replaced, renamed, linked or unlinked, but not when its directory is renamed. It is 0 if `path`
 // does not exist. Only a PosixFileSystem has inodes.
 std::uint64_t read_inode_stamp(FileSystem& file_system, const Path& path);
+std::uint64_t read_inode_number(FileSystem& file_system, const Path& path);  // 0 in the same cases.
 
 }  // namespace obt

@@ -2,9 +2,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <future>
-#include <thread>
-
 #include "archive/mirror/mirror_administration.h"
 #include "archive/publication/archive.h"
 #include "archive/recovery/archive_identity.h"
@@ -20,6 +17,7 @@
 #include "programs/cli/retention_commands.h"
 #include "programs/cli/shard_commands.h"
 #include "programs/cli/standard_output.h"
+#include "programs/cli/store_witnesses.h"
 #include "programs/cli/text_format.h"
 
 namespace obt {
@@ -163,14 +161,23 @@ void transfer_formatted_paths(const Path& store) {
   }
 }
 
+// Returns a function that gives the flag's value.
+std::function<RoleChange()> add_force_flag(Command command, const std::string& description) {
+  const auto is_forced = std::make_shared<bool>();
+  command.add_flag("--force", is_forced.get(), description);
+  return [is_forced] { return *is_forced ? RoleChange::kForced : RoleChange::kChecked; };
+}
+
 void register_format(Command command) {
+  const auto get_change =
+      add_force_flag(command, "Take the mirror from a lost primary, or replace a newer mirror");
   command.set_footer(
       "Run it once, where the store is reachable; no node needs to run. It deletes nothing, and keeps an "
       "existing\n"
       "identity. It also attaches the store of [archive.mirror]. Then give the cluster file to every archive "
       "node.");
-  command.set_action([](const GlobalOptions& options) {
-    const std::string id = format_store(options);
+  command.set_action([get_change](const GlobalOptions& options) {
+    const std::string id = format_store(options, get_change() == RoleChange::kForced);
     const ArchiveConfig archive = options.load_cluster().archive;
     Json result{{"store", archive.store}, {"id", id}};
     std::string text = fmt::format("{} holds archive {}, which the cluster file names.\n", archive.store, id);
@@ -188,50 +195,17 @@ void warn_of_unrecorded_detachment(const std::string& cause) {
     fmt::print(stderr, "obt: do not promote the former mirror, which has no record of this: {}\n", cause);
 }
 
-// A mirror that was unreachable during its detachment has no record of that, but its primary has. A lost
-// primary may never respond, so a thread reads it.
-void require_current_mirror(const ArchiveConfig& config, const MirrorState& state) {
-  constexpr Duration kPrimaryTimeout = 5s;
-  std::packaged_task<bool()> task([state, id = *config.id] {
-    PosixFileSystem file_system;
-    SystemRandom random;
-    try {
-      return is_mirror_outdated(state, id, file_system, random);
-    } catch (const Error&) {
-      return false;  // The primary is lost.
-    }
-  });
-  std::future<bool> is_outdated = task.get_future();
-  std::thread thread(std::move(task));
-  if (is_outdated.wait_for(kPrimaryTimeout) != std::future_status::ready) {
-    thread.detach();
-    // Skips the static destructors of the libraries that the thread still uses.
-    on_exit(
-        [](int status, void*) {
-          std::fflush(nullptr);
-          std::_Exit(status);
-        },
-        nullptr);
-    return;
-  }
-  thread.join();
-  if (!is_outdated.get()) return;
-  throw Error(ErrorCode::kInvalidArgument,
-              "the primary {} has continued without the mirror {}, which may lack confirmed files. If the "
-              "mirror is the best copy, restore it with `obt archive copy --from`",
-              state.peer_store, config.store);
-}
-
 void register_detach(Command command) {
+  const auto get_change = add_force_flag(command, "Give up what only the mirror has");
   command.set_footer(
       "Run it where the primary store is reachable. Within seconds, archive nodes confirm and release with "
       "one\n"
       "copy. `obt archive format` attaches the same or another mirror.");
-  command.set_action([](const GlobalOptions& options) {
+  command.set_action([get_change](const GlobalOptions& options) {
     const ArchiveConfig archive = options.load_cluster().archive;
     PosixFileSystem file_system;
     SystemRandom random;
-    const std::string cause = detach_mirror(archive, file_system, random);
+    const std::string cause = detach_mirror(archive, get_change(), file_system, random);
     print_result(options.use_json, {{"store", archive.store}, {"is_recorded_in_mirror", cause.empty()}},
                  fmt::format("{} has no mirror.\n", archive.store));
     warn_of_unrecorded_detachment(cause);
@@ -240,19 +214,22 @@ void register_detach(Command command) {
 }
 
 void register_promote(Command command) {
+  const auto get_change =
+      add_force_flag(command, "Even if the primary may have continued without this mirror");
   command.set_footer(
-      "First make the mirror the `store` of [archive] in the cluster file, and remove [archive.mirror]. No "
-      "node\n"
-      "needs to run. Then restart the archive nodes with that file. The former primary confirms nothing "
-      "more.");
-  command.set_action([](const GlobalOptions& options) {
+      "First make the mirror the `store` of [archive] in the cluster file, and remove [archive.mirror]. It "
+      "asks\n"
+      "the former primary and the ground nodes whether the mirror was still attached. Then restart the "
+      "archive nodes\n"
+      "with that file. The former primary confirms nothing more.");
+  command.set_action([get_change](const GlobalOptions& options) {
     const ClusterConfig cluster = options.load_cluster();
     PosixFileSystem file_system;
     SystemRandom random;
     if (const auto state = read_promotable_state(cluster.archive, file_system, random);
-        state && cluster.archive.id)
-      require_current_mirror(cluster.archive, *state);
-    promote_mirror(cluster, file_system, random);
+        state && cluster.archive.id && get_change() == RoleChange::kChecked)
+      require_current_mirror(cluster, *state);
+    promote_mirror(cluster, get_change(), file_system, random);
     transfer_formatted_paths(cluster.archive.store);
     print_result(options.use_json, {{"store", cluster.archive.store}},
                  fmt::format("{} is the fleet's archive. Restart the archive nodes with this cluster file.\n",
@@ -281,7 +258,7 @@ void register_accept(Command command) {
 
 }  // namespace
 
-std::string format_store(const GlobalOptions& options) {
+std::string format_store(const GlobalOptions& options, bool is_forced) {
   const ArchiveConfig archive = options.load_cluster().archive;
   PosixFileSystem file_system;
   SystemRandom random;
@@ -293,8 +270,9 @@ std::string format_store(const GlobalOptions& options) {
     ArchiveConfig formatted_archive = archive;
     formatted_archive.id = id;
     error.run_step([&] {
-      warn_of_unrecorded_detachment(
-          attach_mirror(formatted_archive, is_new_archive && !archive.id, file_system, random));
+      warn_of_unrecorded_detachment(attach_mirror(formatted_archive, is_new_archive && !archive.id,
+                                                  is_forced ? RoleChange::kForced : RoleChange::kChecked,
+                                                  file_system, random));
     });
     transfer_formatted_paths(archive.mirror->store);
   }

@@ -11,6 +11,7 @@
 #include "migration/migrated_view.h"
 #include "programs/cli/commands.h"
 #include "programs/cli/standard_output.h"
+#include "programs/cli/store_witnesses.h"
 #include "programs/cli/text_format.h"
 
 namespace obt {
@@ -20,6 +21,7 @@ struct CopyOptions {
   ArchiveConfig source;
   ArchiveConfig destination;
   bool should_scrub = false;
+  bool is_forced = false;
 };
 
 std::optional<uid_t> find_owner(const Path& path) {
@@ -73,14 +75,21 @@ ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
     throw UsageError(fmt::format(
         "store '{0}' is not s3://BUCKET/PREFIX; for a directory of that name, write ./{0}", store));
   }
-  if (options.source.store.empty()) options.source.store = configured.store;
+  const bool has_default_source = options.source.store.empty();
+  if (has_default_source) options.source.store = configured.store;
+  if (configured.mirror && !has_default_source && options.source.store == configured.mirror->store &&
+      options.source.endpoint.empty()) {
+    if (options.source.store == configured.store)
+      throw UsageError("the primary and its mirror have that name: add --from-endpoint");
+    options.source = configured.describe_mirror();
+  }
   PosixFileSystem file_system;
   SystemRandom random;
   const auto open_store = [&](ArchiveConfig& config) {
     if (!config.store.starts_with("s3://"))
       config.store = std::filesystem::weakly_canonical(std::filesystem::absolute(config.store));
     if (config.store == configured.store) config.profile = configured.profile;
-    if (config.endpoint.empty()) config.endpoint = configured.endpoint;
+    if (config.endpoint.empty() && !config.id) config.endpoint = configured.endpoint;
     while (config.endpoint.ends_with('/')) config.endpoint.pop_back();
     return open_object_store(config, "copy", file_system, random);
   };
@@ -93,9 +102,16 @@ ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
   if (!destination.is_remote() && !configured.store.empty() &&
       options.destination.store == std::filesystem::weakly_canonical(configured.store))
     check_restoring_user(global.load_cluster());
+  if (!options.is_forced) {
+    const ClusterConfig cluster = has_default_source ? global.load_cluster() : ClusterConfig();
+    require_current_primary(has_default_source ? &cluster : nullptr, source);
+  }
   migrate_archive(source);
+  // Nothing else reads a mirror.
+  const bool verifies_source = options.should_scrub && MirrorStateLog().read_state(source).is_following();
   ArchiveCopyResult result = copy_archive(source, destination, migrate_archive,
-                                          options.should_scrub ? CopyMode::kScrub : CopyMode::kIncremental);
+                                          options.should_scrub ? CopyMode::kScrub : CopyMode::kIncremental,
+                                          {.verifies_source = verifies_source});
   try {
     copy_mirror_role(options.source, source, destination);
   } catch (const Error& error) {
@@ -129,7 +145,9 @@ void register_archive_copy_command(Command archive) {
       .set_value_name("STORE");
   command.add_option("--from-endpoint", &options->source.endpoint, "The source's S3 endpoint")
       .set_value_name("URL");
-  command.add_flag("--scrub", &options->should_scrub, "Also read the whole destination, and repair it");
+  command.add_flag("--scrub", &options->should_scrub,
+                   "Also read the whole destination, and repair it; from a mirror, also verify that");
+  command.add_flag("--force", &options->is_forced, "Copy from a store that another has replaced");
   command.set_footer(
       "It needs no running node, and continues from the last copy to that destination.\n"
       "Example: obt archive copy /backup/archive");

@@ -37,6 +37,7 @@ void register_lab_link_command(Command lab);
 void register_lab_simulate_command(Command lab);
 void register_lab_generate_command(Command lab);
 
-std::string format_store(const GlobalOptions& options);  // Does `obt archive format`, and returns the id.
+std::string format_store(const GlobalOptions& options,
+                         bool is_forced = false);  // Does `obt archive format`, and returns the id.
 
 }  // namespace obt

@@ -178,6 +178,12 @@ class NodeEngine final : public Engine, private ArchiveListener {
   bool is_store_rolled_back() const override {
     return archive_monitor_ && !archive_monitor_->get_failed_receipts().empty();
   }
+  KnownStore describe_known_store() const override {
+    if (!archive_monitor_) return {announced_attachment_id_};
+    const std::optional<std::uint64_t> attachment_id = archive_monitor_->find_attachment_id();
+    return {attachment_id ? attachment_id : announced_attachment_id_,
+            archive_monitor_->get_receipt(kMoveLogKey).position, archive_monitor_->get_failed_receipts()};
+  }
   std::map<std::string, std::uint64_t> list_log_ends() override {
     return get_publication().get_publisher().list_log_ends();
   }
@@ -274,13 +280,8 @@ class NodeEngine final : public Engine, private ArchiveListener {
       disk_probe_.emplace(agent_.context, agent_.peers, agent_.ledger, agent_.signals);
     }
     if (agent_.context.is_gateway(environment.self)) {
-      const auto prepare_store = [this,
-                                  primary = environment.archive->get_object_store()](ObjectStore& store) {
-        require_primary_role(*primary, mirror_states_);
-        migrate_archive(store);
-      };
       archive_monitor_ = std::make_unique<ArchiveMonitor>(
-          agent_.context, *environment.archive->get_object_store(), prepare_store);
+          agent_.context, *environment.archive->get_object_store(), migrate_archive);
       receipt_issuer_.emplace(agent_.context, agent_.peers, agent_.router, *archive_monitor_);
       archive_monitor_->set_listener(*this);
       restore_spill();
@@ -301,8 +302,7 @@ class NodeEngine final : public Engine, private ArchiveListener {
                                 *environment.initial_plan,
                                 archive_monitor_.get(),
                                 environment.use_ingest_threads ? count_encoder_threads() : 0,
-                                environment.filter_served_fragment,
-                                &mirror_states_};
+                                environment.filter_served_fragment};
     if (agent_.context.is_orbital(environment.self)) return std::make_unique<OrbitalRole>(services);
     if (agent_.context.is_station(environment.self)) return std::make_unique<StationRole>(services);
     return std::make_unique<GatewayRole>(services, *environment.archive);
@@ -316,6 +316,11 @@ class NodeEngine final : public Engine, private ArchiveListener {
   void handle_receipt_update(const MessageOrigin& origin, const ReceiptUpdate& update) {
     if (!agent_.context.is_gateway(origin.node)) return;
     receipts_.handle_update(origin, update);
+    if (update.attachment_id) announced_attachment_id_ = update.attachment_id;
+    for (const Receipt& receipt : update.new_receipts) {
+      if (archive_monitor_ && receipt.log == kMoveLogKey)
+        archive_monitor_->get_registry().request_verification(receipt);
+    }
     if (const auto epoch = update.find_epoch())
       role_->handle_announced_epoch(origin.node, *epoch, !update.is_recovering);
   }
@@ -465,7 +470,7 @@ class NodeEngine final : public Engine, private ArchiveListener {
   std::optional<PassProblems> pass_problems_;
   std::optional<ReachabilityMonitor> reachability_;
   ReceiptKeeper receipts_{agent_.context, agent_.peers, agent_.router};
-  MirrorStateLog mirror_states_;
+  std::optional<std::uint64_t> announced_attachment_id_;  // By any gateway, most recently.
   std::unique_ptr<ArchiveMonitor> archive_monitor_;
   std::optional<ReceiptIssuer> receipt_issuer_;
   std::optional<DiskProbe> disk_probe_;

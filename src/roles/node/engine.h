@@ -77,6 +77,14 @@ struct NodeSnapshot {
 
 // Call it on the loop's thread only. Methods throw Error for invalid arguments or the wrong role. A
 // StatusCallback runs once what it reports is durable, possibly from within the call.
+// What a node knows of the fleet's primary store, also while that is unreadable.
+struct KnownStore {
+  std::optional<std::uint64_t> attachment_id;  // Of its mirror, or 0 without one.
+  // Archive nodes only.
+  LogPosition move_log_end;
+  std::vector<Receipt> failed_receipts;
+};
+
 class Engine {
  public:
   using StatusCallback = obt::StatusCallback;
@@ -133,6 +141,7 @@ class Engine {
   // Archive nodes only: see ArchiveMonitor::accept_store().
   virtual void accept_store(EventLoop::Completion completion) = 0;
   virtual bool is_store_rolled_back() const = 0;
+  virtual KnownStore describe_known_store() const = 0;
   // Archive nodes only. The next index in the publication log of each orbital node, by its name.
   virtual std::map<std::string, std::uint64_t> list_log_ends() = 0;
   // Archive nodes only. Calls back when the catalog has what other gateways have logged for that node so far.

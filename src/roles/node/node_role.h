@@ -13,7 +13,6 @@
 namespace obt {
 
 class DiskMonitor;
-class MirrorStateLog;
 
 struct RoleServices {
   CustodyAgent& agent;
@@ -28,7 +27,6 @@ struct RoleServices {
   ArchiveMonitor* archive_monitor = nullptr;  // Gateways only.
   int encoder_thread_count = 0;
   FragmentFilter filter_served_fragment;
-  MirrorStateLog* mirror_states = nullptr;  // Gateways only. Of their primary store.
 
   PublisherEnvironment get_publisher_environment() const {
     const NodeContext& context = agent.context;

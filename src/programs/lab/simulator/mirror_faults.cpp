@@ -5,6 +5,7 @@
 #include "archive/backup/shard_copy.h"
 #include "archive/mirror/mirror_administration.h"
 #include "archive/mirror/mirror_state.h"
+#include "archive/object_store/record_log.h"
 #include "programs/lab/simulator/simulated_content.h"
 #include "programs/lab/simulator/store_faults.h"
 
@@ -19,7 +20,8 @@ constexpr const char* kUnmountedMirrorRoot = "/unmounted";
 
 void MirrorFaults::start_mirror() {
   if (!context_.cluster.archive.mirror) return;
-  attach_mirror(context_.cluster.archive, /*is_new_archive=*/true, disk_, context_.random);
+  attach_mirror(context_.cluster.archive, /*is_new_archive=*/true, RoleChange::kChecked, disk_,
+                context_.random);
   for (const MirrorFault& fault : context_.settings.mirror_faults) {
     ++pending_count_;
     context_.scheduler.schedule_at(fault.time, [this, &fault] {
@@ -50,7 +52,7 @@ void MirrorFaults::start_mirror() {
       }
       add_step([this] {
         spdlog::info("OPERATOR detaches the mirror: {}",
-                     detach_mirror(context_.cluster.archive, disk_, context_.random));
+                     detach_mirror(context_.cluster.archive, RoleChange::kChecked, disk_, context_.random));
         outage_index_.reset();
         return true;
       });
@@ -70,7 +72,8 @@ void MirrorFaults::add_delay(Duration duration) {
 
 void MirrorFaults::add_attachment_step() {
   add_step([this] {
-    attach_mirror(context_.cluster.archive, /*is_new_archive=*/false, disk_, context_.random);
+    attach_mirror(context_.cluster.archive, /*is_new_archive=*/false, RoleChange::kChecked, disk_,
+                  context_.random);
     spdlog::info("OPERATOR has attached an empty mirror");
     context_.record_fault(FaultType::kMirrorError, kObjectStore, kMirrorPollDelay);
     return true;
@@ -127,7 +130,7 @@ void MirrorFaults::promote_store() {
   ClusterConfig cluster = context_.cluster;
   cluster.archive = cluster.archive.describe_mirror();
   cluster.archive.id = context_.cluster.archive.id;
-  promote_mirror(cluster, disk_, context_.random);
+  promote_mirror(cluster, RoleChange::kChecked, disk_, context_.random);
   spdlog::info("OPERATOR has promoted the mirror");
 }
 

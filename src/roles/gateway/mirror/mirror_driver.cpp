@@ -141,7 +141,7 @@ void MirrorDriver::enqueue_log(const std::string& log_key) {
 
 void MirrorDriver::handle_tick() {
   tick_timer_.arm_after(kMirrorTickInterval);
-  supervisor_.handle_tick();
+  supervisor_.handle_tick([this] { return get_repair_scope(); });
   reset_outdated_indices();
   working_mirror_ = is_required() && !supervisor_.find_outage() ? mirror_ : nullptr;
   if (is_required()) {
@@ -159,6 +159,15 @@ void MirrorDriver::handle_tick() {
     end_all_requests();
   }
   update_lag_problems();
+}
+
+MirrorRepairScope MirrorDriver::get_repair_scope() const {
+  MirrorRepairScope scope{.is_coordinator = supervisor_.is_coordinator()};
+  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
+    (peers_.select_gateway(node) == context_.self ? scope.own_logs : scope.other_logs)
+        .insert({format_log_key(Direction::kPush, context_.get_name(node)), get_pull_log_key_(node)});
+  }
+  return scope;
 }
 
 void MirrorDriver::announce_failure() {
@@ -195,8 +204,7 @@ void MirrorDriver::reset_outdated_indices() {
 
 void MirrorDriver::follow_receipts() {
   const auto follow_receipt = [this](const std::string& log_key, NodeId orbital_node) {
-    const std::uint64_t end_index = monitor_.get_receipt(log_key).position.next_index;
-    if (end_index > 0) raise_target(log_key, end_index, orbital_node);
+    raise_target(log_key, monitor_.get_receipt(log_key).position.next_index, orbital_node);
   };
   for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
     if (peers_.select_gateway(node) != context_.self) continue;
@@ -204,18 +212,21 @@ void MirrorDriver::follow_receipts() {
     follow_receipt(get_pull_log_key_(node), node);
   }
   if (!supervisor_.is_coordinator()) return;
-  for (const char* log_key : {kDeletionLogKey, kCommandLogKey, kRetentionLogKey, kStandbyLogKey})
+  for (const char* log_key : {kDeletionLogKey, kCommandLogKey, kRetentionLogKey, kStandbyLogKey, kMoveLogKey})
     follow_receipt(log_key, kNoNode);
 }
 
-// No new record of an idle log would show that the mirror has lost its last ones.
+// No new record of an idle log would show that the mirror has lost its last ones, or has foreign ones. A
+// foreign deletion removes files, so that log is verified each time.
 void MirrorDriver::verify_next_log() {
   if (logs_.empty() || context_.get_time() < next_verification_time_) return;
   next_verification_time_ = context_.get_time() + kVerificationInterval;
   auto next = logs_.upper_bound(last_verified_log_);
   if (next == logs_.end()) next = logs_.begin();
   last_verified_log_ = next->first;
-  if (!next->second.is_running) next->second.mirrored_index.reset();
+  for (const auto& log : {next, logs_.find(kDeletionLogKey)}) {
+    if (log != logs_.end() && !log->second.is_running) log->second.mirrored_index.reset();
+  }
 }
 
 void MirrorDriver::start_jobs() {
@@ -372,9 +383,12 @@ void MirrorDriver::update_lag_problems() {
   // ArchiveMonitor reports the failure of the primary, which also fails every copy.
   if (!state.is_attached() || monitor_.get_obstacle()) return lag_reporter_.report_lag(lag);
   lag.outage = supervisor_.find_outage();
+  if (supervisor_.has_foreign_record()) lag.cause = ErrorCode::kAlreadyExists;
   for (const Log& log : std::views::values(logs_)) {
-    if (log.error && !lag.outage && context_.get_time() - log.error_time >= kMirrorTickInterval)
+    if (log.error && !lag.outage && context_.get_time() - log.error_time >= kMirrorTickInterval) {
       lag.outage = log.error->what();
+      lag.cause = log.error->get_code();
+    }
     for (const Request& request : std::views::values(log.requests)) {
       if (request.file) lag.add_push(context_.get_time() - request.time, request.file->push);
     }

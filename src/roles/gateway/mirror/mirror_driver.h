@@ -74,6 +74,7 @@ class MirrorDriver {
   struct Job;
 
   void handle_tick();
+  MirrorRepairScope get_repair_scope() const;
   void announce_failure();
   void handle_failure_notice(const MessageOrigin& origin, const MirrorFailureNotice& notice);
   bool should_copy_log(NodeId orbital_node, bool is_awaited) const;

@@ -15,6 +15,23 @@ std::string format_rounded_seconds(double seconds) {
                              : fmt::format("{:.0f} days", seconds / (24 * 3600));
 }
 
+std::string select_mirror_remedy(ErrorCode cause, const std::string& gateway_name) {
+  if (cause == ErrorCode::kAlreadyExists) {
+    return "If the primary has lost records, make the mirror the `store` of [archive], and run `obt archive "
+           "promote`. If a copy of the primary has written to the mirror, attach an empty store with `obt "
+           "archive "
+           "format --force`.";
+  }
+  if (cause == ErrorCode::kNotFound || cause == ErrorCode::kMalformedData) {
+    return fmt::format(
+        "Repair that file in the primary. Or remove it from there, and have it published again with `obt "
+        "archive "
+        "accept --node {}`. If a consumer took it, run `obt prune --vanished`, which discards every copy.",
+        gateway_name);
+  }
+  return "Repair the mirror, or continue without it: obt archive detach";
+}
+
 }  // namespace
 
 void MirrorLag::add_push(Duration wait, const TransferStatus& push) {
@@ -44,7 +61,7 @@ void MirrorLagReporter::report_lag(const MirrorLag& lag) {
                        lag.store, lag.outage ? "unavailable: " + *lag.outage : "slow",
                        format_rounded_seconds(to_seconds(lag.longest_wait)), lag.push_count, lag.size_bytes,
                        forecast_station_storage()),
-       .remedy = "Repair the mirror, or continue without it: obt archive detach"});
+       .remedy = select_mirror_remedy(lag.cause, context_.get_name(context_.self))});
 }
 
 // A station's own trend covers a day, so the growth since the mirror fell behind is usually higher.

@@ -9,6 +9,7 @@ namespace obt {
 struct MirrorLag {
   std::string store;
   std::optional<std::string> outage;
+  ErrorCode cause = ErrorCode::kUnavailable;  // Of the outage.
   // The pushes whose release waits for the mirror.
   std::uint64_t push_count = 0;
   std::uint64_t size_bytes = 0;

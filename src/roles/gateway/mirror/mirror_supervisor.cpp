@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "format/manifest/restore_path.h"
 #include "migration/archive_migration.h"
 #include "roles/gateway/pull/pull_log.h"
 
@@ -13,6 +14,7 @@ constexpr ProblemKind kMirrorIncomplete{"mirror_incomplete", Severity::kWarning}
 constexpr ProblemKind kMirrorDetached{"mirror_detached", Severity::kWarning};
 constexpr Duration kIdlePollInterval = 5s;
 constexpr Duration kPollTimeout = 5s;
+constexpr Duration kForeignRecordLifetime = 5s;
 // Confirmations begin to wait for a new mirror once a pass leaves about this much to copy.
 constexpr Duration kFinalFillingDuration = 30s;
 constexpr Duration kUnloggedStateInterval = 1min;
@@ -30,7 +32,7 @@ PullReferences list_pull_references(const std::string& key, ByteView bytes) {
     for (const IssuedTicket& ticket : *tickets) {
       if (!ticket.content) continue;
       const std::string& name = ticket.request.name;
-      if (name.starts_with(kRestorePrefix)) {
+      if (parse_restore_request(name)) {
         references.has_restore = true;
       } else if (!is_supply_stream(name)) {
         references.shard_names[ticket.content->payload_sha256] = name;
@@ -46,7 +48,7 @@ MirrorSupervisor::MirrorSupervisor(const RoleServices& services, std::shared_ptr
     : context_(services.agent.context),
       peers_(services.agent.peers),
       monitor_(*services.archive_monitor),
-      primary_states_(*services.mirror_states),
+      primary_states_(monitor_.get_mirror_states()),
       catalog_(services.catalog),
       file_system_(services.file_system),
       primary_(std::move(primary)),
@@ -54,15 +56,14 @@ MirrorSupervisor::MirrorSupervisor(const RoleServices& services, std::shared_ptr
   open_mirror();
 }
 
-void MirrorSupervisor::handle_tick() {
+void MirrorSupervisor::handle_tick(const std::function<MirrorRepairScope()>& get_repair_scope) {
   open_mirror();
-  const MirrorState state = get_primary_state();
-  if (state.role == MirrorRole::kSuperseded) monitor_.repeat_store_check();
-  if ((context_.cluster.archive.mirror || state.is_attached()) && monitor_.has_current_store() &&
-      is_poll_due())
-    start_poll();
-  if (mirror_ && last_poll_.mirror_state && !last_poll_.outage && !is_pass_running_ && is_coordinator())
-    start_pass();
+  if (mirror_ && !poll_start_time_ && monitor_.has_current_store() && is_poll_due()) start_poll();
+  if (mirror_ && last_poll_.mirror_state && !last_poll_.outage && can_write_mirror()) {
+    if (!is_pass_running_ && is_coordinator()) start_pass();
+    if (last_poll_.mirror_state->role == MirrorRole::kComplete && !last_poll_.lacks_epoch)
+      repairer_.start_due_repairs(mirror_, get_repair_scope());
+  }
   update_problems();
 }
 
@@ -118,6 +119,11 @@ std::optional<std::string> MirrorSupervisor::find_outage() const {
   return last_poll_.outage;
 }
 
+bool MirrorSupervisor::can_write_mirror() const {
+  return get_primary_state().is_attached() && monitor_.has_current_store() &&
+         monitor_.get_failed_receipts().empty();
+}
+
 bool MirrorSupervisor::is_poll_due() const {
   const bool is_steady = !find_outage() && !is_cleanup_due_ && !last_poll_.lacks_epoch &&
                          last_poll_.mirror_state && last_poll_.mirror_state->role == MirrorRole::kComplete;
@@ -125,19 +131,12 @@ bool MirrorSupervisor::is_poll_due() const {
          (get_primary_state().is_attached() && !is_steady);
 }
 
-// The primary is read by itself, so that a mirror which does not respond cannot hide its detachment.
 void MirrorSupervisor::start_poll() {
-  last_poll_time_ = context_.get_time();
-  if (!std::exchange(is_reading_primary_, true)) {
-    context_.loop.submit_work(
-        WorkLane::kRequest, [this] { primary_states_.read_state(*primary_); },
-        [this](const std::optional<Error>&) {  // ArchiveMonitor reports the primary's failures.
-          is_reading_primary_ = false;
-          has_polled_ = true;
-        });
+  last_poll_time_ = poll_start_time_ = context_.get_time();
+  if (context_.get_time() >= next_history_check_time_) {
+    next_history_check_time_ = context_.get_time() + kForeignRecordLifetime;
+    mirror_->expire_foreign_record();
   }
-  if (!mirror_ || poll_start_time_) return;
-  poll_start_time_ = context_.get_time();
   const auto result =
       std::make_shared<PollResult>(PollResult{.has_acknowledged = last_poll_.has_acknowledged,
                                               .has_cleaned = !std::exchange(is_cleanup_due_, false)});
@@ -150,6 +149,7 @@ void MirrorSupervisor::start_poll() {
         poll_start_time_.reset();
         if (mirror != mirror_) return;
         if (error) result->outage = error->what();
+        result->has_foreign_record = error && error->get_code() == ErrorCode::kAlreadyExists;
         is_cleanup_due_ |= !result->has_cleaned;
         last_poll_ = std::move(*result);
       });
@@ -165,10 +165,12 @@ void MirrorSupervisor::poll_mirror(StoreMirror& mirror, bool can_confirm, PollRe
   try {
     result.mirror_state = mirror.check_state();
   } catch (const Error&) {
-    if (!mirror.is_promoted()) throw;
+    // Another store may be at the primary's location by now.
+    if (!mirror.is_promoted() || MirrorStateLog().read_state(*primary_) != primary_state) throw;
     primary_states_.change_role(primary_->get_unguarded_store(), primary_state, MirrorRole::kSuperseded);
     throw;
   }
+  if (can_confirm) mirror.record_primary_inode(*result.mirror_state);
   result.lacks_epoch = mirror.lacks_epoch();
   if (!result.has_cleaned) result.has_cleaned = mirror.try_discard_staging();
   if (primary_state.role != MirrorRole::kMirrored || result.mirror_state->role == MirrorRole::kComplete)
@@ -180,9 +182,7 @@ void MirrorSupervisor::poll_mirror(StoreMirror& mirror, bool can_confirm, PollRe
 void MirrorSupervisor::start_pass() {
   const MonotonicTime now = context_.get_time();
   const MirrorState state = get_primary_state();
-  if (!state.is_attached() || !monitor_.has_current_store() || !monitor_.get_failed_receipts().empty() ||
-      now < next_pass_time_)
-    return;
+  if (!can_write_mirror() || now < next_pass_time_) return;
   if (state.role == MirrorRole::kFilling) return fill_mirror(state);
   if (last_poll_.lacks_epoch) {
     return submit_pass([](StoreMirror& mirror) { mirror.copy_store(); },
@@ -260,7 +260,8 @@ void MirrorSupervisor::submit_pass(std::function<void(StoreMirror&)> work,
 void MirrorSupervisor::update_problems() {
   const MirrorState state = get_primary_state();
   const std::optional<MirrorConfig>& config = context_.cluster.archive.mirror;
-  if (config && has_polled_ && !state.is_attached() && state.role != MirrorRole::kSuperseded) {
+  if (config && monitor_.find_attachment_id() && !state.is_attached() &&
+      state.role != MirrorRole::kSuperseded) {
     context_.problems.report_problem(
         kMirrorDetached,
         {.message = fmt::format("{} is not attached, so confirmed files have one copy", config->store),
@@ -272,14 +273,17 @@ void MirrorSupervisor::update_problems() {
   const bool is_incomplete =
       last_poll_.mirror_state && last_poll_.mirror_state->role == MirrorRole::kIncomplete;
   if (!is_coordinator()) pass_error_.reset();
-  if (!mirror_ || !state.is_attached() || !(is_incomplete || (pass_error_ && !last_poll_.outage)))
+  if (!mirror_ || !state.is_attached() ||
+      !(is_incomplete || (!last_poll_.outage && (pass_error_ || repairer_.may_lack_data(mirror_)))))
     return context_.problems.clear_problem(kMirrorIncomplete);
+  const std::optional<Error>& error = pass_error_ || is_incomplete ? pass_error_ : repairer_.get_error();
   Problem problem{.message = fmt::format("the mirror {} {}", config->store,
                                          is_incomplete ? "cannot be promoted before its first copy has ended"
-                                                       : "lacks some of the archive"),
+                                         : error       ? "lacks some of the archive"
+                                                 : "is being compared with the primary after an outage"),
                   .remedy = "Wait for the copy."};
-  if (pass_error_) {
-    problem.message += fmt::format(": {}", pass_error_->what());
+  if (error) {
+    problem.message += fmt::format(": {}", error->what());
     problem.remedy = "Repair that, or attach an empty store with `obt archive format`.";
   } else if (!awaited_gateways_.empty() && is_coordinator()) {
     problem.message += fmt::format(", which waits for {}", fmt::join(awaited_gateways_, ", "));

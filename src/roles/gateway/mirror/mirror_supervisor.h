@@ -6,6 +6,7 @@
 
 #include "archive/mirror/store_mirror.h"
 #include "archive/recovery/archive_monitor.h"
+#include "roles/gateway/mirror/mirror_repairer.h"
 #include "roles/node/node_role.h"
 
 namespace obt {
@@ -14,7 +15,7 @@ class MirrorSupervisor {
  public:
   MirrorSupervisor(const RoleServices& services, std::shared_ptr<GuardedStore> primary);
 
-  void handle_tick();  // Call it every second.
+  void handle_tick(const std::function<MirrorRepairScope()>& get_repair_scope);  // Call it every second.
   void cancel_copies();
 
   // Null unless the cluster file names a mirror.
@@ -24,18 +25,21 @@ class MirrorSupervisor {
   bool is_coordinator() const;
   // Why the attached mirror cannot be used, as of the last poll.
   std::optional<std::string> find_outage() const;
+  bool has_foreign_record() const { return last_poll_.has_foreign_record; }  // That is then the outage.
   void request_cleanup() { is_cleanup_due_ = true; }  // A failed copy may have left staged objects.
 
  private:
   struct PollResult {
     std::optional<MirrorState> mirror_state;
     std::optional<std::string> outage;
+    bool has_foreign_record = false;
     bool lacks_epoch = false;
     bool has_acknowledged = false;
     bool has_cleaned = false;
   };
 
   void open_mirror();
+  bool can_write_mirror() const;
   bool is_poll_due() const;
   void start_poll();
   void poll_mirror(StoreMirror& mirror, bool can_confirm, PollResult& result) const;  // On a worker thread.
@@ -55,13 +59,13 @@ class MirrorSupervisor {
   const bool uses_threads_;
   const std::string name_ = context_.get_name(context_.self);
 
+  MirrorRepairer repairer_{context_, primary_};
   std::shared_ptr<StoreMirror> mirror_;
   std::optional<std::string> opening_error_;
   PollResult last_poll_;
   std::optional<MonotonicTime> poll_start_time_;  // While a poll runs.
   std::optional<MonotonicTime> last_poll_time_;
-  bool is_reading_primary_ = false;
-  bool has_polled_ = false;
+  MonotonicTime next_history_check_time_;
   bool is_cleanup_due_ = true;
   bool is_pass_running_ = false;
   MonotonicTime next_pass_time_;

@@ -14,6 +14,11 @@ constexpr Duration kWatchInterval = 5s;
 constexpr std::size_t kMaximumPushesPerRead = 1024;
 constexpr std::size_t kWatchedPushesPerRead = 256;
 
+// API threads insert and evict final statuses at any time. In this order, a change gives nullopt.
+std::optional<TransferStatus> find_final_status(const Catalog& catalog, const TransferId& id) {
+  return catalog.has_final_status(id) ? catalog.find_status(id) : std::nullopt;
+}
+
 Problem explain_blocked_release(const StoredFileState& state, const std::string& gateway_name) {
   const std::string id = to_string(state.push.id);
   const std::string deletion = fmt::format("obt rm {} --node {}", id, gateway_name);
@@ -56,8 +61,9 @@ bool ReleaseGate::has_valid_outcomes() const {
   return monitor_.get_failed_receipts().empty() && monitor_.has_recovered_stored_epoch();
 }
 
-bool ReleaseGate::is_decided_push(const TransferId& id) const {
-  return catalog_.has_final_status(id) && catalog_.find_status(id)->direction == Direction::kPush;
+std::optional<TransferStatus> ReleaseGate::find_decided_push(const TransferId& id) const {
+  std::optional<TransferStatus> status = find_final_status(catalog_, id);
+  return status && status->direction == Direction::kPush ? std::move(status) : std::nullopt;
 }
 
 bool ReleaseGate::record_own_commit(const TransferId& id) {
@@ -123,7 +129,7 @@ void ReleaseGate::request_read(const TransferId& id) {
 void ReleaseGate::prepare_reply(const std::vector<TransferId>& ids, std::function<void()> callback) {
   PendingReply reply{.callback = std::move(callback)};
   for (const TransferId& id : ids) {
-    if (ledger_.find_entry(id) != nullptr || !is_decided_push(id) || is_awaiting_mirror(id)) continue;
+    if (ledger_.find_entry(id) != nullptr || !find_decided_push(id) || is_awaiting_mirror(id)) continue;
     recent_conditions_.erase(id);
     request_read(reply.ids.emplace_back(id));
   }
@@ -135,7 +141,8 @@ void ReleaseGate::prepare_reply(const std::vector<TransferId>& ids, std::functio
 }
 
 Holding ReleaseGate::describe_holding(NodeId holder, const TransferId& id) {
-  if (!is_decided_push(id)) return {.id = id, .is_released = catalog_.has_final_status(id)};
+  const std::optional<TransferStatus> status = find_final_status(catalog_, id);
+  if (!status || status->direction != Direction::kPush) return {.id = id, .is_released = status.has_value()};
   // It names no transfer, so the holder keeps its copy and sends nothing, but counts its query as answered.
   Holding no_answer;
   const auto recent = recent_conditions_.find(id);
@@ -165,11 +172,11 @@ JobAttempt ReleaseGate::prepare_read() {
   const auto pushes = std::make_shared<std::vector<TransferStatus>>();
   while (!requested_ids_.empty() && pushes->size() < kMaximumPushesPerRead) {
     const TransferId id = requested_ids_.extract(requested_ids_.begin()).value();
-    if (is_decided_push(id)) {
-      pushes->push_back(*catalog_.find_status(id));
+    if (std::optional<TransferStatus> push = find_decided_push(id)) {
+      pushes->push_back(*std::move(push));
     } else {
       catalog_.load_statuses({id}, [this, id] {  // The status has left the memory.
-        if (is_decided_push(id)) request_read(id);
+        if (find_decided_push(id)) request_read(id);
       });
     }
   }
@@ -178,7 +185,10 @@ JobAttempt ReleaseGate::prepare_read() {
     for (const TransferStatus& push : *pushes) request_read(push.id);
     send_replies(/*includes_unread=*/true);
   };
-  return {[this, pushes, states] { *states = files_.read_file_states(*pushes, HashPolicy::kNeverHash); },
+  return {[this, pushes, states] {
+            *states = files_.read_file_states(*pushes, HashPolicy::kNeverHash);
+            monitor_.get_registry().run_confirmation_check();
+          },
           [this, states, repeat_read, epoch = monitor_.get_epoch()] {
             if (!has_valid_outcomes() || epoch != monitor_.get_epoch()) return repeat_read();
             for (const StoredFileState& state : *states) apply_state(state);

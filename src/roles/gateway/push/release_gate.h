@@ -50,7 +50,7 @@ class ReleaseGate {
   bool is_awaiting_mirror(const TransferId& id) const;
   bool take_mirror_confirmation(const StoredFileState& state);
   void await_mirror(const StoredFileState& state);
-  bool is_decided_push(const TransferId& id) const;
+  std::optional<TransferStatus> find_decided_push(const TransferId& id) const;
   bool can_read_store() const { return has_valid_outcomes() && monitor_.has_current_store(); }
   JobAttempt prepare_read();
   JobAttempt prepare_hashing();

@@ -1,0 +1,119 @@
+// The part of StoreMirror that finds and copies what the mirror once had. It checks that each record and
+// object exists and that each file has its length, but hashes only what it copies.
+#include <ranges>
+
+#include "archive/backup/shard_copy.h"
+#include "archive/mirror/mirror_history.h"
+#include "archive/mirror/store_mirror.h"
+#include "archive/publication/publication_log.h"
+#include "archive/shards/shard_locations.h"
+#include "archive/shards/shard_names.h"
+#include "archive/status/status_text.h"
+
+namespace obt {
+namespace {
+
+constexpr std::uint64_t kRecordsPerRepair = 64;
+
+bool has_whole_file(ObjectStore& store, const std::string& key, const Content& content) {
+  if (content.size_bytes == 0) return store.find_absent_objects({key}).empty();
+  std::array<std::uint8_t, 1> last_byte{};
+  try {
+    store.open_range_reader({key, content.sha256, content.is_directory})(content.size_bytes - 1, last_byte);
+    return true;
+  } catch (const Error& error) {
+    if (is_data_lost(error) || error.get_code() == ErrorCode::kInvalidArgument) return false;
+    throw;
+  }
+}
+
+}  // namespace
+
+bool StoreMirror::has_file(const TransferStatus& push) {
+  return has_whole_file(mirror_, format_file_key(push), push.content.value());
+}
+
+bool StoreMirror::repair_log(const std::string& log_key) {
+  check_state();
+  const std::shared_ptr<const Epoch> epoch = primary_.find_log_registry()->get_epoch();
+  const std::uint64_t end_index = find_log_end(primary_, log_key, *epoch);
+  for (std::optional<std::uint64_t> index; !index || *index < end_index;) {
+    const std::uint64_t next_index = copy_records({log_key, end_index}).end_index;
+    if (std::exchange(index, next_index) == next_index) return false;
+  }
+  const AcceptedLog copied_log = RecordLog(mirror_, log_key).survey_records(/*should_read_records=*/false);
+  const IntervalSet absent_indices =
+      Range{0, end_index} - (Range{0, copied_log.end_index} - copied_log.lost_indices);
+  const bool has_files = log_key.starts_with(kPublicationLogsKey);
+  const IntervalSet indices = (has_files ? IntervalSet(Range{0, end_index}) : absent_indices) -
+                              get_accepted_log(*epoch, log_key).lost_indices;
+  const RecordLog log = open_log(primary_, log_key);
+  for (const Range range : indices) {
+    for (std::uint64_t begin = range.begin; begin < range.end; begin += kRecordsPerRepair) {
+      UnwrittenRecords records;
+      UnwrittenRecords absent_records;
+      for (std::uint64_t index = begin; index < std::min(range.end, begin + kRecordsPerRepair); ++index) {
+        const std::optional<Bytes> record = log.read_record(index);
+        if (!record) continue;  // It has expired.
+        records[log.format_key(index)] = record;
+        if (absent_indices.contains_range({index, index + 1})) absent_records[log.format_key(index)] = record;
+      }
+      const std::shared_lock staging_lock(staging_mutex_);
+      if (has_files) repair_files(Path(log_key).filename(), records);
+      write_log_records(create_copier(), absent_records);
+    }
+  }
+  return true;
+}
+
+void StoreMirror::repair_files(const std::string& node_name, const UnwrittenRecords& commits) {
+  const std::map<std::string, Manifest> manifests = list_published_files(node_name, commits);
+  const auto all_keys = std::views::keys(manifests);
+  std::set<std::string> keys(all_keys.begin(), all_keys.end());
+  for (const std::string& key : primary_.find_absent_objects(keys)) keys.erase(key);
+  StoreCopier copier = create_copier();
+  copier.visit_in_parallel({keys.begin(), keys.end()}, kObjectThreadCount, [&](const std::string& key) {
+    const Manifest& manifest = manifests.at(key);
+    if (has_whole_file(mirror_, key, *manifest.content) ||
+        !has_whole_file(primary_, key, *manifest.content) || is_deleted(node_name, manifest.id))
+      return;
+    check_state();
+    if (const std::optional<StagedCopy> copy = stage_file(copier, key, *manifest.content))
+      copier.expose_object(*copy);
+    // Its deletion may have reached the mirror during the copy.
+    if (is_deleted(node_name, manifest.id) && !primary_.find_absent_objects({key}).empty())
+      mirror_.remove_object(key);
+  });
+}
+
+void StoreMirror::repair_shards() {
+  copy_unlogged_state(/*is_forced=*/true);
+  const KeyList listing = mirror_.list_descendants(kShardDataKey, 2);
+  const std::set<std::string> copied_keys(listing.begin(), listing.end());
+  const std::shared_lock staging_lock(staging_mutex_);
+  StoreCopier copier(primary_, mirror_, /*trusts_destination=*/false, create_copier().get_options());
+  const LocationKeys locations = list_all_locations(mirror_);
+  KeyList location_keys;
+  for (const KeyList& keys : std::views::values(locations)) location_keys.push_back(keys.front());
+  std::mutex mutex;
+  std::vector<Sha256Digest> lost_digests;
+  copier.visit_in_parallel(location_keys, kRecordThreadCount, [&](const std::string& key) {
+    const std::optional<LocationRecord> location = load_intact_record<LocationRecord>(mirror_, key);
+    if (location && (location->is_inline() || (copied_keys.contains(location->payload_key) &&
+                                               copied_keys.contains(location->hash_chain_key))))
+      return;
+    const std::scoped_lock lock(mutex);
+    lost_digests.push_back(parse_digest(parse_revision_name(Path(key).filename())->digest));
+  });
+  copy_shard_names(copier, {}, LostShardPolicy::kIgnore, lost_digests);
+  throw_first_error(copier.take_result());
+}
+
+void StoreMirror::confirm_shard_prefix(const std::string& prefix) {
+  std::set<std::string> names;
+  for (const ShardEntry& shard : list_shards(mirror_, prefix)) names.insert(shard.object);
+  for (const ShardEntry& shard : list_shards(primary_, prefix)) names.erase(shard.object);
+  confirm_shard_names({names.begin(), names.end()});
+}
+
+}  // namespace obt
