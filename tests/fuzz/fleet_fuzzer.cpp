@@ -84,7 +84,7 @@ void run_fuzz_input(ByteView input) {
   constexpr auto kTypeCount = static_cast<std::size_t>(FleetInput::kCount);
   const NodeId self = kCluster.nodes[input[0] / kTypeCount % kCluster.nodes.size()].id;
   SimulatedFileSystem disk(1);
-  Membership membership({disk, "/document", disk, "/state"}, kCluster, self, create_seeded_key_set(self));
+  Membership membership({{&disk, "/data"}, {&disk, "/keys"}}, kCluster, self, create_seeded_key_set(self));
   apply_input(membership, static_cast<FleetInput>(input[0] % kTypeCount), input.subspan(1));
   for (const ClusterConfig& cluster :
        {resolve_members(kCluster, membership, self), update_members(kCluster, membership, self).cluster}) {

@@ -82,7 +82,7 @@ class ArchiveCluster:
         self.format_store()
 
     def remove_payload_key(self):
-        """Leaves the key files as release 0.4.0 writes them, so that no payload is encrypted."""
+        """Leaves the key files as release 0.4.0 writes them. Release 0.5.0 then encrypts nothing."""
         for path in list(self.directory.glob("keys/**/payload_keys")):
             path.unlink()
         for path in self.directory.glob("keys/*/public_keys"):

@@ -35,6 +35,8 @@ class MixedCluster(ArchiveCluster):
         self.kill_nodes(*(node for node in nodes if node in self.processes))
         self.upgraded_nodes.update(nodes)
         self.tool_binary = self.new_binary
+        if self.old_binary == OBT_0_4_0:
+            self.run_tool("keygen")  # It adds the payload key.
         self.start_nodes(*nodes)
 
     def upgrade_all_to_current_release(self):

@@ -294,7 +294,8 @@ def test_rotation_stops_for_a_satellite_that_missed_a_step(cluster):
             cluster.run_command("archive-1", "decommission", "sat-01", expected_status=None).returncode == 0
         )
     )
-    assert run_keygen("--retire").returncode == 0
+    assert list_unconfirmed_nodes("--retire") == ["sat-01"]  # It may return.
+    run_obt("keygen", "--retire", "--force", "--cluster", cluster.cluster_file)
     assert "retired" in key_path.read_text()
 
 

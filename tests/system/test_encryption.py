@@ -8,6 +8,7 @@ import pytest
 from archive_cluster import ArchiveCluster, copy_path, remove_path
 from command_support import push_path
 from lab_support import wait_until
+from mixed_cluster import MixedCluster, requires_old_release
 from test_compression import write_checkpoint
 from test_pull_contents import put_shard, read_inbox, request_pull
 
@@ -15,8 +16,15 @@ SAMPLE_BYTES = 24
 
 
 @pytest.fixture
-def fleet(tmp_path):
-    cluster = ArchiveCluster(tmp_path, None)
+def has_payload_key():
+    return True
+
+
+@pytest.fixture
+def fleet(tmp_path, has_payload_key):
+    cluster = ArchiveCluster(tmp_path, None) if has_payload_key else MixedCluster(tmp_path)
+    if not has_payload_key:
+        cluster.remove_payload_key()
     yield cluster
     cluster.kill_nodes(*cluster.processes)
 
@@ -68,11 +76,15 @@ def check_encryption(fleet):
     return next((check for check in checks if check["check"] == "encryption"), {})
 
 
-# Without a payload key, the same search finds every sample.
-@pytest.mark.parametrize("has_payload_key", [True, False])
+# In a fleet of 0.5.0 without a payload key, the same search finds every sample. Its transfers must finish
+# after the upgrade.
+with_and_without_key = pytest.mark.parametrize(
+    "has_payload_key", [True, pytest.param(False, marks=requires_old_release)]
+)
+
+
+@with_and_without_key
 def test_station_holds_no_plaintext_of_a_push(fleet, has_payload_key):
-    if not has_payload_key:
-        fleet.remove_payload_key()
     fleet.start_nodes(*fleet.nodes)
     fleet.wait_for_file(push_content(fleet, write_checkpoint(fleet.directory, 1).read_bytes()))
     payload_directory = fleet.get_data_directory("sat-01") / "payload"
@@ -89,14 +101,12 @@ def test_station_holds_no_plaintext_of_a_push(fleet, has_payload_key):
     samples = list_samples(contents[0]) + sample_files(payload_directory.glob("*.data"))
     samples += [path.read_bytes()[32:64] for path in payload_directory.glob("*.states")]
     assert find_on_station(fleet, samples) == [not has_payload_key] * 15
-    fleet.start_nodes("archive-1")
+    fleet.start_nodes("archive-1") if has_payload_key else fleet.upgrade_nodes(*fleet.nodes)
     assert [read_published_file(fleet, push) for push in pushes] == contents
 
 
-@pytest.mark.parametrize("has_payload_key", [True, False])
+@with_and_without_key
 def test_station_holds_no_plaintext_of_a_pull(fleet, has_payload_key):
-    if not has_payload_key:
-        fleet.remove_payload_key()
     fleet.start_nodes(*fleet.nodes)
     restored = [os.urandom(500_000), write_checkpoint(fleet.directory, 1).read_bytes()]
     for content in restored:
@@ -122,8 +132,28 @@ def test_station_holds_no_plaintext_of_a_pull(fleet, has_payload_key):
             samples.append(path.read_bytes()[-64:][:SAMPLE_BYTES])
     assert len(samples) >= 12
     assert find_on_station(fleet, samples) == [not has_payload_key] * len(samples)
-    fleet.start_nodes("sat-01")
+    fleet.start_nodes("sat-01") if has_payload_key else fleet.upgrade_nodes(*fleet.nodes)
     wait_until(lambda: read_inbox(fleet) == restored + shards)
+
+
+def test_nodes_without_a_payload_key_send_nothing_until_they_have_one(fleet):
+    fleet.remove_payload_key()
+    fleet.start_nodes(*fleet.nodes)
+    result = fleet.run_command("sat-01", "push", fleet.cluster_file, "--stream", "s", expected_status=None)
+    assert result.returncode != 0
+    assert "payload key" in result.stderr
+    fleet.kill_nodes("sat-01")
+    content = os.urandom(500_000)
+    put_shard(fleet, content, "shard")
+    request_pull(fleet, "shard")
+    wait_until(lambda: "lacks payload key" in str(fleet.run_json("archive-1", "status")))
+    assert not any(find_on_station(fleet, list_samples(content)))
+
+    fleet.run_tool("keygen")
+    fleet.processes["archive-1"].send_signal(signal.SIGHUP)
+    fleet.start_nodes("sat-01")
+    wait_until(lambda: read_inbox(fleet) == [content])
+    fleet.publish_file("a")
 
 
 def rotate_keys(fleet):

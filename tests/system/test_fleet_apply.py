@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from archive_cluster import ArchiveCluster, copy_path, remove_path
-from lab_support import PLAN_HEADER, find_free_port, start_obt, wait_until
+from lab_support import OBT_0_4_0, PLAN_HEADER, find_free_port, start_obt, wait_until
 from mixed_cluster import MixedCluster, requires_old_release
 from test_encryption import find_on_station, list_samples, push_content, read_published_file, wait_for_station
 
@@ -22,8 +22,8 @@ class DeployedCluster(ArchiveCluster):
             return super().start_command(node, *arguments, **options)
         machine = self.get_machine_directory(node)
         if not machine.exists():
-            for name in ("cluster.toml", "plan.csv", f"keys/{node}"):
-                copy_path(self.directory / name, machine / name)
+            for path in (self.cluster_file, *self.directory.glob("*.csv"), self.directory / "keys" / node):
+                copy_path(path, machine / path.relative_to(self.directory))
             (self.directory / "data").mkdir(exist_ok=True)
             for name in ("data", "archive"):
                 (machine / name).symlink_to(self.directory / name)
@@ -193,8 +193,11 @@ def test_node_that_has_lost_its_generated_key_returns_with_the_issued_one(cluste
 def test_replaced_key_locks_out_whoever_has_the_old_one(cluster):
     apply_fleet(cluster)
     remove_path(cluster.directory / "keys/gs-01")
+    assert apply_fleet(cluster)["changed"] == []
     cluster.run_tool("keygen")
-    apply_fleet(cluster)
+    for options in ((), ("--force",), ("--restore-key", "gs-01")):
+        assert "--replace-key gs-01" in read_refusal(cluster, *options)
+    apply_fleet(cluster, "--replace-key", "gs-01")
     wait_until(lambda: "peer_incompatible" in cluster.list_problem_kinds())
     cluster.kill_nodes("gs-01")
     remove_path(cluster.get_machine_directory("gs-01"))
@@ -279,6 +282,8 @@ def test_satellite_with_a_pending_transfer_is_removed_only_by_force(cluster, tmp
     remove_node(cluster, "sat-01")
     (cluster.directory / "plan.csv").write_text(PLAN_HEADER + "\n")
     assert pull["id"] in read_refusal(cluster, "--remove", "sat-01")
+    station_result = cluster.run_command("gs-01", "fleet", "apply", "--remove", "sat-01", expected_status=1)
+    assert "pending transfers" in station_result.stderr
     assert "sat-01" in list_nodes(cluster)
     assert apply_fleet(cluster, "--remove", "sat-01", "--force")["removed"] == ["sat-01"]
 
@@ -287,6 +292,19 @@ def test_document_of_another_fleet_key_is_refused(cluster):
     remove_path(cluster.directory / "keys/fleet_secret_key")
     assert "this node trusts" in read_refusal(cluster)
     assert cluster.run_json("archive-1", "status")["fleet_version"] == 0
+
+
+@requires_old_release
+def test_node_of_an_unsupported_release_is_a_problem_until_its_upgrade(tmp_path):
+    cluster = MixedCluster(tmp_path, old_binary=OBT_0_4_0)
+    try:
+        cluster.start_nodes("gs-01")
+        cluster.upgrade_nodes("archive-1")
+        wait_until(lambda: "node_too_old" in cluster.list_problem_kinds())
+        cluster.upgrade_nodes("gs-01")
+        wait_until(lambda: "node_too_old" not in cluster.list_problem_kinds())
+    finally:
+        cluster.kill_nodes(*cluster.processes)
 
 
 @requires_old_release

@@ -12,7 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from archive_cluster import ArchiveCluster
 from command_support import get_token_header, list_transfers, open_connection, push_path, write_random_file
-from lab_support import find_free_port, start_obt, wait_until
+from lab_support import OBT, OLD_OBT, find_free_port, start_obt, wait_until
+from mixed_cluster import requires_old_release
 from shard_support import put_shard
 from test_compression import write_checkpoint
 from test_mirror import GATEWAYS, MirroredCluster, Store, start_with_mirror
@@ -274,12 +275,15 @@ def mount_shared_disk(mount_disk, fleet, size_mebibytes):
     fleet.cluster_file.write_text(text.replace("data/archive-1", "disk/archive-1"))
 
 
-@pytest.mark.parametrize("is_encrypted", [True, False])
+@pytest.mark.parametrize("is_encrypted", [True, pytest.param(False, marks=requires_old_release)])
 def test_gateway_does_not_spill_onto_its_own_disk(mount_disk, fleet, tmp_path, is_encrypted):
     if not is_encrypted:
         fleet.remove_payload_key()  # The file is then a link to its payload.
     mount_shared_disk(mount_disk, fleet, 166 if is_encrypted else 110)  # A spill would be one copy more.
-    fleet.start_nodes(*fleet.nodes)
+    binary = OBT if is_encrypted else OLD_OBT
+    fleet.processes["sat-01"] = fleet.start_command("sat-01", "serve", binary=binary, stdout=None)
+    fleet.start_nodes("gs-01", "archive-1")
+    wait_until(lambda: fleet.is_serving("sat-01"))
     fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "file", 56 * MEBIBYTE)))
 
 

@@ -124,6 +124,7 @@ def test_load_wins_although_only_the_orbital_node_knows_the_last_version(cluster
     for node in ("gs-01", "archive-1"):
         cluster.wipe_node(node)
     shutil.rmtree(cluster.store / "plans")
+    (cluster.directory / "keys/archive-1/plan_version").unlink()
     cluster.start_nodes("gs-01", "archive-1")
     load_plan(cluster, 104)
     cluster.processes["sat-01"].send_signal(signal.SIGCONT)
@@ -199,6 +200,7 @@ def test_higher_version_on_an_old_station_disk_is_reported_and_a_load_replaces_i
     cluster.get_data_directory("gs-01").rename(tmp_path / "old_disk")
     cluster.wipe_node("archive-1")
     shutil.rmtree(cluster.store / "plans")
+    (cluster.directory / "keys/archive-1/plan_version").unlink()
     cluster.start_nodes(*cluster.nodes)
     wait_for_version(cluster, load_plan(cluster, 103), "sat-01")
     cluster.wipe_node("gs-01")

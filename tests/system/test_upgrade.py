@@ -29,6 +29,7 @@ EXPECTED_PULLS = {1: "text-shard", 2: "random-shard", 3: "tree"}
 def released_cluster(request, tmp_path):
     shutil.unpack_archive(RELEASES / f"{request.param}.tar.xz", tmp_path)
     run_obt("archive", "format", "--cluster", tmp_path / "cluster.toml")
+    run_obt("keygen", "--cluster", tmp_path / "cluster.toml")  # It adds the payload key.
     with FixtureCluster(tmp_path) as cluster:
         yield cluster
 
@@ -155,6 +156,7 @@ def test_pending_transfers_finish_after_a_restore_of_the_releases_backup(release
     shutil.rmtree(store) if is_backup_older else store.rename(backup)
     run_obt("archive", "copy", store, "--from", backup)
     run_obt("archive", "format", "--cluster", tmp_path / "cluster.toml")
+    run_obt("keygen", "--cluster", tmp_path / "cluster.toml")
     with FixtureCluster(tmp_path) as cluster:
         cluster.start_node("archive-1")
         if is_backup_older:

@@ -6,6 +6,7 @@
 
 #include "archive/publication/commit_packs.h"
 #include "archive/publication/log_assignment.h"
+#include "archive/publication/stored_fleet.h"
 #include "base/config/removed_node.h"
 
 namespace obt {
@@ -30,6 +31,13 @@ void reserve_stored_sequences(const PublicationLog& log, std::map<std::string, S
     if (sequence > cursors[stream].last_sequence)
       intent.proposals.push_back({{{.stream = stream}, DecisionKind::kReserve, sequence}});
   }
+}
+
+// This gateway may be cut off from every peer that has that document. Blocks.
+bool is_renamed_in_store(ObjectStore& store, const AssignmentRequest& request, std::uint64_t known_version) {
+  const std::optional<FleetDocument> document = read_later_fleet_document(store, known_version);
+  const FleetMember* member = document ? document->find_member(request.node) : nullptr;
+  return member != nullptr && (member->identity.is_removed || member->identity.name != request.name);
 }
 
 }  // namespace
@@ -215,7 +223,11 @@ void NodePublisher::update_node() {
 }
 
 bool NodePublisher::is_assigned() const {
-  return !is_assignable_ || pending_assignment_ || assignment_.node == node_.id;
+  return !has_outdated_name() && (!is_assignable_ || pending_assignment_ || assignment_.node == node_.id);
+}
+
+bool NodePublisher::has_outdated_name() const {
+  return context_.environment.cluster.get_node(node_.id).has_outdated_name;
 }
 
 bool NodePublisher::needs_assignment() const {
@@ -229,13 +241,22 @@ void NodePublisher::start_assignment() {
   const AssignmentRequest request{node_.id, node_.name, context_.environment.self,
                                   context_.client.is_owner(node_.id) || !restatements_.empty()};
   const auto result = std::make_shared<AssignmentResult>();
-  submit_log_job([this, request, result] { *result = assign_log(context_.object_store, request); },
-                 [this, result] {
-                   pending_assignment_ = result->pending_change;
-                   is_assignment_deferred_ = result->is_deferred;
-                   if (!pending_assignment_) is_caught_up_ = false;
-                   if (pending_assignment_) context_.client.handle_chain_decisions(node_.id);
-                 });
+  const auto assign_node = [this, request, result, is_outdated = has_outdated_name(),
+                            fleet_version = context_.client.get_fleet_version()] {
+    if (is_outdated || is_renamed_in_store(context_.object_store, request, fleet_version)) {
+      throw Error(ErrorCode::kUnavailable,
+                  "the fleet has renamed, removed or added {} (id={}), so this archive node publishes for it "
+                  "only after a restart",
+                  request.name, request.node);
+    }
+    *result = assign_log(context_.object_store, request);
+  };
+  submit_log_job(assign_node, [this, result] {
+    pending_assignment_ = result->pending_change;
+    is_assignment_deferred_ = result->is_deferred;
+    if (!pending_assignment_) is_caught_up_ = false;
+    if (pending_assignment_) context_.client.handle_chain_decisions(node_.id);
+  });
 }
 
 void NodePublisher::apply_assignment(const CommitRecord& commit) {

@@ -50,6 +50,7 @@ class NodePublisher {
   void request_update() { update_timer_.arm_after(0s); }
   void enqueue_stream(const std::string& name);
   void update_node();
+  bool has_outdated_name() const;
   bool is_assigned() const;  // Whether this log may decide for the node.
   bool needs_assignment() const;
   void start_assignment();

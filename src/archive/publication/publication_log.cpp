@@ -80,7 +80,8 @@ Decision to_decision(const PublicationOutcome& outcome) {
 void advance_cursor(StreamCursor& cursor, const ChainOrder& chains, const Decision& decision) {
   const StreamEntry entry = StreamEntry::from_manifest(decision.manifest);
   if (decision.kind == DecisionKind::kSkip) {
-    cursor.skip_to(chains, entry);
+    decision.recovered_push ? cursor.pass_push(chains, *decision.recovered_push)
+                            : cursor.skip_to(chains, entry);
   } else if (decision.kind == DecisionKind::kReserve) {
     // The file of a former name may have a lower sequence number than those of this name.
     const bool is_ahead =

@@ -22,7 +22,7 @@ enum class DecisionKind {
   kPublish,
   kAbandon,
   kRecover,  // The push is superseded, and its file goes to recovered/.
-  kSkip,     // The push stays pending, and the cursor moves to just before it.
+  kSkip,     // The push stays pending, and the cursor moves to just before it, or to recovered_push.
   kReserve,  // The stream has a file with this sequence number, and no record of it.
   kMaximum = kReserve,
 };
@@ -36,13 +36,14 @@ struct Decision {
   bool is_order_unproven = false;
   bool is_missing = false;
   std::uint64_t fingerprint = 0;  // Of the staged object's receipt. 0 without one, and up to release 0.4.0.
+  std::optional<ChainEnd> recovered_push;  // An earlier push, which was recovered while its node was removed.
 
   bool is_early_abandonment() const { return kind == DecisionKind::kAbandon && sequence == 0; }
   bool ends_transfer() const {
     return kind != DecisionKind::kSkip && kind != DecisionKind::kReserve && !is_early_abandonment();
   }
 
-  OBT_FIELDS(manifest, kind, sequence, time, is_order_unproven, is_missing, fingerprint)
+  OBT_FIELDS(manifest, kind, sequence, time, is_order_unproven, is_missing, fingerprint, recovered_push)
   OBT_VERSION_1_FIELDS(manifest, kind, sequence, time)
 };
 

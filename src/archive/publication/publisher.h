@@ -58,6 +58,8 @@ class PublisherClient {
   // The verified payload cannot be published (an invalid tar or zstd stream). It blocks until abandoned.
   virtual void handle_failure(const TransferId& id, const std::string& reason) = 0;
   virtual void handle_local_copy_mismatch(const TransferId& id) = 0;
+  virtual bool is_recovered(const TransferId& /*id*/) const { return false; }
+  virtual std::uint64_t get_fleet_version() const { return 0; }
   // The store lacks the base of this delta. The call is repeated every few seconds until it has the base.
   virtual void handle_missing_base(const TransferId& /*id*/) {}
   // The staging of `id`, or without it the node's log, is retried after `error`; or with nullopt works again.

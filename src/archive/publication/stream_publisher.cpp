@@ -177,7 +177,8 @@ StreamProgress StreamPublisher::advance_stream() {
   start_lookup();
   if (const std::optional<ChainId> chain = order_.find_chain_after_loss()) node_.chains.suspect_loss(*chain);
   StagingLoad load;
-  const std::optional<Candidate> skip = skip_missing_pushes();
+  std::optional<Candidate> skip = skip_recovered_push();
+  if (!skip) skip = skip_missing_pushes();
   std::vector<Candidate> candidates = skip ? std::vector{*skip} : list_ordered_candidates(load);
   prepend_unordered_candidates(candidates, load);
   candidates.resize(std::min(candidates.size(), get_batch_size()));
@@ -266,6 +267,16 @@ bool StreamPublisher::precedes_released_push(const TransferId& id) const {
 bool StreamPublisher::is_to_be_abandoned(const TransferId& id) const {
   return logged_abandonments_.contains(id) || abandonment_requests_.contains(id) ||
          precedes_released_push(id);
+}
+
+// The cursor does not pass the pushes of a removed node, which may be added again.
+std::optional<Candidate> StreamPublisher::skip_recovered_push() const {
+  const StreamEntry* first = order_.find_first();
+  const Obstacle obstacle = first != nullptr ? order_.find_obstacle(first->id) : Obstacle{};
+  if (obstacle.kind != ObstacleKind::kMissingManifest || !obstacle.id || !obstacle.position ||
+      !context_.client.is_recovered(*obstacle.id))
+    return std::nullopt;
+  return Candidate{{first->id}, DecisionKind::kSkip, ChainEnd{*obstacle.id, obstacle.position}};
 }
 
 // A missing push whose id is known gets an outcome of its own. The cursor then skips those that have none.
@@ -421,6 +432,7 @@ Proposal StreamPublisher::make_proposal(const Candidate& candidate) const {
   Proposal proposal{{transfer.manifest, candidate.kind, candidate.sequence,
                      context_.environment.loop.get_wall_time(), has_object && candidate.is_order_unproven},
                     has_object ? transfer.object : std::nullopt};
+  proposal.decision.recovered_push = candidate.recovered_push;
   if (has_object && transfer.manifest.direction == Direction::kPush) {
     proposal.decision.fingerprint = compute_fingerprint_value(transfer.object->receipt);
     decrypt_part_digests(context_.client, proposal.decision.manifest);

@@ -19,6 +19,7 @@ struct NodeLogState {
 // A decision that can be logged now.
 struct Candidate : OrderedTransfer {
   DecisionKind kind = DecisionKind::kPublish;
+  std::optional<ChainEnd> recovered_push;  // See Decision.
 };
 
 struct StreamProgress {
@@ -105,6 +106,7 @@ class StreamPublisher {
   bool precedes_released_push(const TransferId& id) const;
   void prepend_unordered_candidates(std::vector<Candidate>& candidates, StagingLoad& load);
   std::vector<Candidate> list_ordered_candidates(StagingLoad& load);
+  std::optional<Candidate> skip_recovered_push() const;
   std::optional<Candidate> skip_missing_pushes();
   std::size_t get_batch_size() const;
 

@@ -32,6 +32,7 @@ struct NodeConfig {
   std::uint32_t traffic_weight =
       1;                    // An orbital node's traffic relative to the others, for balancing gateways.
   bool is_removed = false;  // See removed_node.h.
+  bool has_outdated_name = false;  // The fleet has renamed it or added it again since this gateway started.
 
   bool serves_tls() const;          // By default, unless `api` is a loopback address.
   std::string get_api_url() const;  // Without a trailing slash.
@@ -78,7 +79,8 @@ struct ClusterConfig {
   std::optional<std::size_t> space_mtu;  // Of every space link. nullopt: it is discovered.
   // nullopt: tcp between ground nodes that reach each other directly, and otherwise `protocol`.
   std::optional<LinkProtocol> ground_protocol;
-  Path crosslink_plan;  // Empty: orbital nodes have no links to each other.
+  Path crosslink_plan;               // Empty: orbital nodes have no links to each other.
+  bool has_traffic_weights = false;  // The file has that key for some node.
 
   bool has_crosslinks() const { return !crosslink_plan.empty(); }
   const NodeConfig* find_node(NodeId id) const;             // Null if absent. Binary search.

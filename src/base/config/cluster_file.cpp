@@ -158,6 +158,7 @@ class ClusterReader {
     if (!node.uses_compression && node.role != Role::kOrbital)
       throw section.create_error("compression", "applies only to orbital nodes");
     node.traffic_weight = section.parse_optional("traffic_weight", parse_traffic_weight).value_or(1);
+    config_.has_traffic_weights |= table.contains("traffic_weight");
     if (node.traffic_weight != 1 && node.role != Role::kOrbital)
       throw section.create_error("traffic_weight", "applies only to orbital nodes");
     if (node.backhaul == BitRate{}) throw section.create_error("backhaul_mbps", "must be greater than 0");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/core/bytes.h"
+#include "base/core/error.h"
 #include "base/core/units.h"
 
 namespace obt {
@@ -44,6 +45,10 @@ class StreamNetwork {
   virtual ~StreamNetwork() = default;
   // Starts to connect. Throws if that fails at once.
   virtual std::unique_ptr<StreamSocket> connect_to_peer(NodeId peer) = 0;
+  // The same, but the peer accepts it as a connection of kNoNode.
+  virtual std::unique_ptr<StreamSocket> connect_anonymously(NodeId /*peer*/) {
+    throw Error(ErrorCode::kUnavailable, "this network has no anonymous connections");
+  }
   virtual void set_accept_handler(AcceptHandler handler) = 0;
   virtual bool is_listening() const { return true; }  // Whether peers can connect to this node.
 };

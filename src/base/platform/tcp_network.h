@@ -12,10 +12,9 @@ class TcpNetwork final : public StreamNetwork {
              const std::atomic<bool>& is_listening)
       : self_(self), is_listening_(is_listening), poller_(loop), resolver_(cluster, self, family, loop) {}
 
-  std::unique_ptr<StreamSocket> connect_to_peer(NodeId peer) override {
-    const SocketAddress* address = resolver_.find_address(peer);
-    if (address == nullptr) throw Error(ErrorCode::kUnavailable, "its host name is not resolved");
-    return connect_tcp_socket(poller_, *address, self_);
+  std::unique_ptr<StreamSocket> connect_to_peer(NodeId peer) override { return connect_as(self_, peer); }
+  std::unique_ptr<StreamSocket> connect_anonymously(NodeId peer) override {
+    return connect_as(kNoNode, peer);
   }
   void set_accept_handler(AcceptHandler handler) override { accept_handler_ = std::move(handler); }
   bool is_listening() const override { return is_listening_; }
@@ -27,6 +26,12 @@ class TcpNetwork final : public StreamNetwork {
   SocketPoller& get_poller() { return poller_; }
 
  private:
+  std::unique_ptr<StreamSocket> connect_as(NodeId claimed_id, NodeId peer) {
+    const SocketAddress* address = resolver_.find_address(peer);
+    if (address == nullptr) throw Error(ErrorCode::kUnavailable, "its host name is not resolved");
+    return connect_tcp_socket(poller_, *address, claimed_id);
+  }
+
   NodeId self_;
   const std::atomic<bool>& is_listening_;
   SocketPoller poller_;

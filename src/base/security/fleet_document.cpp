@@ -64,6 +64,11 @@ MemberIdentity verify_member_identity(const SignedMember& member, const PublicKe
   return decode_tagged<MemberIdentity>(member.identity);
 }
 
+FleetMember verify_member(const SignedMember& member, const PublicKey& fleet_key) {
+  verify_member_identity(member, fleet_key);
+  return *decode_member(member);
+}
+
 FleetDocument apply_fleet_changes(const FleetDocument& base, const FleetChanges& changes) {
   FleetDocument document{changes.header, verify_fleet_header(changes.header), base.members,
                          changes.has_orbital_members};

@@ -60,10 +60,12 @@ struct MemberDetails {
   // A gateway's signatures of the fleet key, for nodes whose key directories predate that key.
   std::vector<Signature> endorsements;
   std::vector<KeyId>
-      former_issued_key_ids;  // They may be stolen, and a backup of the key directory has them.
+      former_issued_key_ids;              // They may be stolen, and a backup of the key directory has them.
+  std::vector<std::string> former_names;  // A plan file may still have them.
+  std::uint64_t address_version = 0;  // Of the document that added it or changed its ground address, or 0.
 
   OBT_FIELDS(links, retired_keys, issued_key, revocation_version, rotation_state, rotation_version,
-             rotation_key, endorsements, former_issued_key_ids)
+             rotation_key, endorsements, former_issued_key_ids, former_names, address_version)
 };
 
 // Signed parts stay encoded, so that their signatures survive the fields of a later release.
@@ -89,8 +91,10 @@ struct FleetHeader {
   FleetDigest orbital_digest{};
   std::optional<PublicKey> payload_key;
   std::vector<KeyId> former_payload_key_ids;
+  bool has_configured_weights = false;  // The traffic weights are the cluster file's, not those of --balance.
 
-  OBT_FIELDS(version, fleet_key, ground_digest, orbital_digest, payload_key, former_payload_key_ids)
+  OBT_FIELDS(version, fleet_key, ground_digest, orbital_digest, payload_key, former_payload_key_ids,
+             has_configured_weights)
 };
 
 struct SignedFleetHeader {
@@ -124,6 +128,11 @@ struct FleetDocument {
 
 using SharedFleetDocument = std::shared_ptr<const FleetDocument>;
 
+inline bool is_same_document(const FleetDocument& first, const FleetDocument& second) {
+  return first.signed_header.signature == second.signed_header.signature &&
+         first.has_orbital_members == second.has_orbital_members;
+}
+
 // A member's new public key, signed with its current key.
 struct KeyProposal {
   PublicKey key{};
@@ -132,9 +141,17 @@ struct KeyProposal {
   OBT_FIELDS(key, signature)
 };
 
+// The member whose details have `link`.
+inline NodeId get_link_owner(const ClusterConfig& cluster, const LinkConfig& link) {
+  const bool is_uplink =
+      cluster.get_node(link.from).role != Role::kOrbital && cluster.get_node(link.to).role == Role::kOrbital;
+  return is_uplink ? link.to : link.from;
+}
+
 // These throw kMalformedData. They do not check whether the fleet key is the expected one.
 FleetHeader verify_fleet_header(const SignedFleetHeader& header);
 MemberIdentity verify_member_identity(const SignedMember& member, const PublicKey& fleet_key);
+FleetMember verify_member(const SignedMember& member, const PublicKey& fleet_key);  // Also its details.
 // Returns `base` with `changes`, if that is the document that the header signs.
 FleetDocument apply_fleet_changes(const FleetDocument& base, const FleetChanges& changes);
 FleetDocument decode_fleet_document(ByteView bytes);

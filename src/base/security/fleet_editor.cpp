@@ -15,15 +15,20 @@ void append_unique(std::vector<T>& values, const T& value) {
   if (!contains_value(values, value)) values.push_back(value);
 }
 
+std::set<NodeId> list_plain_link_ends(const std::vector<MemberLink>& links) {
+  std::set<NodeId> nodes;
+  for (const MemberLink& link : links) {
+    if (link.protocol == LinkProtocol::kPlainLtp) nodes.insert({link.from, link.to});
+  }
+  return nodes;
+}
+
 class FleetEditor {
  public:
   FleetEditor(const FleetDocument& previous, const FleetEdit& edit, const KeyPair& fleet_key)
       : previous_(previous), edit_(edit), fleet_key_(fleet_key), result_{previous} {
-    for (const LinkConfig& link : edit.cluster.links) {
-      const bool is_uplink = edit.cluster.get_node(link.from).role != Role::kOrbital &&
-                             edit.cluster.get_node(link.to).role == Role::kOrbital;
-      links_[is_uplink ? link.to : link.from].push_back({link});
-    }
+    for (const LinkConfig& link : edit.cluster.links)
+      links_[get_link_owner(edit.cluster, link)].push_back({link});
     find_dependent_nodes();
   }
 
@@ -38,7 +43,9 @@ class FleetEditor {
     }
     FleetHeader& header = result_.document.header;
     if (edit_.payload_key && edit_.payload_key != header.payload_key) replace_payload_key(header);
-    if (result_.document.members != previous_.members || header.payload_key != previous_.header.payload_key) {
+    header.has_configured_weights = edit_.cluster.has_traffic_weights;
+    if (result_.document.members != previous_.members ||
+        encode_tagged(header) != encode_tagged(previous_.header)) {
       header.version = version_;
       sign_fleet_document(result_.document, fleet_key_);
     }
@@ -63,14 +70,16 @@ class FleetEditor {
     header.payload_key = edit_.payload_key;
   }
 
-  // A node that has missed a key catches up from its peer's introduction. That fails for a node that has
-  // never taken a document, which may run 0.4.0, and it interrupts the routes through that node.
+  // A node that has missed a key catches up from its peer's introduction. That interrupts the routes
+  // through that node, and a node of 0.5.0 takes none from an LTP relay.
   void find_dependent_nodes() {
     for (const NodeConfig& node : edit_.cluster.nodes) {
       const KeyReport report = get_report(node.id);
       const std::uint64_t version = report.fleet_version.value_or(0);
       const bool may_need_relays = node.role == Role::kOrbital && edit_.cluster.has_crosslinks();
-      if (!edit_.ignores_lagging_nodes && !report.is_out_of_service && (version == 0 || may_need_relays))
+      const bool has_ltp_relay = std::ranges::any_of(
+          links_[node.id], [](const MemberLink& link) { return link.relay_engine_id.has_value(); });
+      if (!edit_.ignores_lagging_nodes && ((may_need_relays && !report.is_out_of_service) || has_ltp_relay))
         dependent_nodes_.emplace(version, node.name);
     }
   }
@@ -95,7 +104,23 @@ class FleetEditor {
     }
     const bool is_new = previous == nullptr || previous->identity.is_removed;
     const IssuedKeys issued = edit_.read_issued_keys(node);
-    apply_issued_keys(node, issued, member);
+    if (previous_.members.empty()) take_running_keys(node.id, issued, member);
+    if (!issued.keys.empty()) {
+      apply_issued_keys(node, issued, member);
+    } else if (member.identity.keys.empty() || edit_.restored_nodes.contains(node.id) ||
+               edit_.replaced_nodes.contains(node.id)) {
+      throw Error(ErrorCode::kNotFound,
+                  "the key directory has no secret_keys for {}; create it with `obt keygen`", node.name);
+    }
+    if (!is_new) check_transports(node, *previous);
+    if (previous != nullptr && previous->identity.name != node.name)
+      append_unique(member.details.former_names, previous->identity.name);
+    const auto get_ground_address = [](const auto& settings) {
+      return settings.ground_address.empty() ? settings.listen : settings.ground_address;
+    };
+    if (is_new ? !previous_.members.empty()
+               : get_ground_address(previous->identity) != get_ground_address(node))
+      member.details.address_version = version_;
     advance_rotation(member);
     member.identity = {node.id,
                        member.identity.version,
@@ -127,6 +152,35 @@ class FleetEditor {
     put_member(std::move(member.identity), std::move(member.details));
   }
 
+  // Before the first document, a node has the keys that the running fleet accepts for it.
+  void take_running_keys(NodeId node, const IssuedKeys& issued, FleetMember& member) const {
+    const auto running = std::ranges::find(edit_.running_nodes, node, &MemberIdentity::id);
+    if (running == edit_.running_nodes.end() || running->keys.empty() ||
+        std::ranges::any_of(issued.keys, [&](const KeyPair& key) {
+          return contains_value(running->keys, key.get_public_key());
+        }))
+      return;
+    member.identity.keys = running->keys;
+    member.details.issued_key = running->keys.front();
+  }
+
+  // A node switches a link to or from plain-ltp only when it starts.
+  void check_transports(const NodeConfig& node, const FleetMember& previous) {
+    const std::set<NodeId> previous_ends = list_plain_link_ends(previous.details.links);
+    const std::set<NodeId> ends = list_plain_link_ends(links_[node.id]);
+    if (node.role != Role::kOrbital || edit_.ignores_lagging_nodes || ends == previous_ends ||
+        std::ranges::any_of(edit_.cluster.list_nodes(Role::kStation), [&](NodeId station) {
+          return ends.contains(station) == previous_ends.contains(station);
+        }))
+      return;
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        "every link of {0} would change to or from plain-ltp, which cuts it off until it restarts, so "
+        "nothing was applied. Change one link at a time, and restart both of its nodes; or if you can "
+        "restart {0} without a link, add --force",
+        node.name);
+  }
+
   void apply_issued_keys(const NodeConfig& node, const IssuedKeys& issued, FleetMember& member) const {
     std::vector<PublicKey> issued_keys;
     std::ranges::transform(issued.keys, std::back_inserter(issued_keys), &KeyPair::get_public_key);
@@ -151,11 +205,20 @@ class FleetEditor {
           "again, delete its key directory and run `obt keygen`, or pass --restore-key {0}",
           node.name, node.id);
     }
+    // An older backup, or a directory under another name, makes `obt keygen` create the same files.
+    if (is_replaced && !keys.empty() && !edit_.replaced_nodes.contains(node.id)) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  "the key directory has a new key for {0}, which would lock that node out, so nothing was "
+                  "applied. Delete {0}'s directory there, or restore it, to keep the node's key; or if the "
+                  "node gets the new directory, add --replace-key {0}",
+                  node.name);
+    }
     if (is_restored || details.issued_key != issued_keys.front()) {
-      for (const PublicKey& key : std::exchange(keys, {issued_keys.front()}))
-        append_unique(details.retired_keys, key);
+      for (const PublicKey& key : std::exchange(keys, {issued_keys.front()})) {
+        if (!contains_value(issued_keys, key)) append_unique(details.retired_keys, key);
+      }
       if (is_replaced) details.retired_keys.clear();  // The former keys may be stolen.
-      for (const PublicKey& key : issued_keys) std::erase(details.retired_keys, key);
+      std::erase(details.retired_keys, issued_keys.front());
       if (details.issued_key != PublicKey{} && details.issued_key != issued_keys.front())
         append_unique(details.former_issued_key_ids, derive_key_id(details.issued_key));
       details.issued_key = issued_keys.front();

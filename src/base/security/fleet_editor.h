@@ -9,15 +9,15 @@ namespace obt {
 
 // A node's keys on the administration machine.
 struct IssuedKeys {
-  std::vector<KeyPair> keys;  // The active key first.
+  std::vector<KeyPair> keys;  // The active key first. Empty if the machine lacks them.
   std::vector<PublicKey> retired_keys;
 };
 
 // What a node last reported to an archive node.
 struct KeyReport {
   bool is_out_of_service = false;
-  std::optional<std::uint64_t> fleet_version;  // nullopt from a release that takes no fleet document.
-  std::vector<KeyId> key_ids;                  // The active key first.
+  std::optional<std::uint64_t> fleet_version;
+  std::vector<KeyId> key_ids;  // The active key first.
   std::optional<KeyProposal> proposal;
 };
 
@@ -29,9 +29,11 @@ struct FleetEdit {
   // For the first document: the nodes that the fleet runs with. It removes those that `cluster` lacks.
   std::vector<MemberIdentity> running_nodes;
   bool requests_new_keys = false;
-  bool ignores_lagging_nodes = false;
-  std::set<NodeId> restored_nodes;  // They return to their issued keys, also after a removal.
+  bool ignores_lagging_nodes = false;  // Also those that a change cuts off until their restart.
+  std::set<NodeId> restored_nodes;     // They return to their issued keys, also after a removal.
   std::uint16_t version_tag = 0;
+  std::set<NodeId>
+      replaced_nodes;  // Only these may get an issued key that is unrelated to their previous one.
 };
 
 struct FleetRevision {

@@ -185,6 +185,17 @@ std::string load_api_token(const ClusterConfig& cluster, const NodeConfig& node)
   return token;
 }
 
+void restrict_fleet_state(const ClusterConfig& cluster, const NodeConfig& node) {
+  using std::filesystem::perms;
+  constexpr perms kSharedAccess = perms::group_all | perms::others_all;
+  const Path path = get_key_paths(cluster, node).fleet_state;
+  std::error_code error;
+  if ((std::filesystem::status(path, error).permissions() & kSharedAccess) == perms::none || error) return;
+  spdlog::warn("other users could access {}, so the node restricts it to its owner", path.string());
+  std::filesystem::permissions(path, kSharedAccess, std::filesystem::perm_options::remove, error);
+  check_private_file(path);
+}
+
 void sync_key_files(FileSystem& file_system, const ClusterConfig& cluster, const NodeConfig& node) {
   const KeyPaths paths = get_key_paths(cluster, node);
   try {

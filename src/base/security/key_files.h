@@ -26,7 +26,7 @@ struct KeyPaths {
   Path api_authority;  // A copy of get_authority_path().
   Path payload_keys;   // Gateways only: a copy of get_payload_keys_path().
   Path fleet_key;      // The public half.
-  Path fleet_state;    // The node writes it: see Membership.
+  Path fleet_state;    // The node writes it: see MembershipCopy.
 };
 
 KeyPaths get_key_paths(const ClusterConfig& cluster, const NodeConfig& node);
@@ -48,6 +48,9 @@ std::vector<KeyRecord> read_secret_keys(const Path& path);
 std::vector<KeyRecord> read_secret_keys(const ClusterConfig& cluster, const NodeConfig& node);
 KeySet load_key_set(const ClusterConfig& cluster, const NodeConfig& node);
 std::string load_api_token(const ClusterConfig& cluster, const NodeConfig& node);
+
+// The node owns that file, so it removes the access of other users itself. Throws if it cannot.
+void restrict_fleet_state(const ClusterConfig& cluster, const NodeConfig& node);
 
 // Keeps a power loss from bringing back the files that were replaced, whichever program copied the new ones.
 // A failure is only logged, because a read-only file system may not support syncs.

@@ -174,7 +174,9 @@ class KeyDirectory {
         {{kPayloadKeyOwner, KeyState::kActive, KeyPair(payload_keys.front().key).get_public_key()}});
     for (const NodeConfig& node : cluster_.nodes) {
       const Path path = get_key_paths(cluster_, node).public_keys;
-      if (update == ListUpdate::kMissing && has_content(path) && !changed_ids.contains(node.id)) continue;
+      if (update == ListUpdate::kMissing && has_content(path) && !changed_ids.contains(node.id) &&
+          !lists_lost_payload_key(path, payload_keys))
+        continue;
       std::string text = first_lines;
       for (std::size_t index = 0; index < cluster_.nodes.size(); ++index) {
         const NodeConfig& peer = cluster_.nodes[index];
@@ -209,6 +211,14 @@ class KeyDirectory {
     return file_system_.get_status(path).value_or(FileStatus{}).size_bytes > 0;
   }
   bool has_key(const NodeConfig& node) { return has_content(get_key_paths(cluster_, node).secret_keys); }
+
+  static bool lists_lost_payload_key(const Path& path, const std::vector<KeyRecord>& secrets) {
+    const std::vector<KeyRecord> records = read_key_records(path);
+    return !records.empty() && records.front().node == kPayloadKeyOwner &&
+           std::ranges::none_of(secrets, [&](const KeyRecord& secret) {
+             return KeyPair(secret.key).get_public_key() == records.front().key;
+           });
+  }
 
   std::string read_text(const Path& path) {
     return has_content(path) ? std::string(as_text(read_whole_file(file_system_, path))) : "";
@@ -299,6 +309,7 @@ KeyPair ensure_fleet_key(const ClusterConfig& cluster) { return KeyDirectory(clu
 
 IssuedKeys read_issued_keys(const ClusterConfig& cluster, const NodeConfig& node) {
   IssuedKeys issued;
+  if (!PosixFileSystem().get_status(get_key_paths(cluster, node).secret_keys)) return issued;
   for (const KeyRecord& record : read_secret_keys(cluster, node)) {
     if (record.state == KeyState::kRetired) {
       issued.retired_keys.push_back(record.key);
@@ -323,7 +334,11 @@ FleetDocument read_fleet_document(const ClusterConfig& cluster) {
 
 void write_fleet_document(const ClusterConfig& cluster, const FleetDocument& document) {
   PosixFileSystem file_system;
-  replace_file_durably(file_system, get_fleet_document_path(cluster), encode_fleet_document(document));
+  const Path path = get_fleet_document_path(cluster);
+  if (document.header.version > 0)
+    return replace_file_durably(file_system, path, encode_fleet_document(document));
+  file_system.remove_path(path);
+  file_system.sync_directory(cluster.key_directory);
 }
 
 RotationStep rotate_keys(const ClusterConfig& cluster, const DistributionChecker& check_distribution) {

@@ -33,8 +33,8 @@ class KeyRing {
     return false;
   }
 
-  // The archive's payload keys. Every node knows the active one's public half, unless its keys are from
-  // release 0.4.0. Only gateways have the secrets, and the methods that need one return nullopt without it.
+  // The archive's payload keys. A node that does not know the active one's public half accepts no push.
+  // Only gateways have the secrets, and the methods that need one return nullopt without it.
   virtual std::optional<PublicKey> find_payload_public_key() const { return std::nullopt; }
   virtual std::vector<KeyId> list_payload_key_ids() const { return {}; }  // Of its secrets, the active first.
   virtual std::optional<PairKey> derive_payload_pair_key(const KeyId& /*key_id*/,

@@ -63,7 +63,7 @@ void NodeKeyRing::replace_keys(KeySet keys) {
   const std::lock_guard lock(mutex_);
   keys_ = std::move(keys);
   const std::vector<PublicKey> payload_keys = keys_.list_public_keys(kPayloadKeyOwner);
-  payload_public_key_ = payload_keys.empty() ? std::nullopt : std::optional(payload_keys.front());
+  if (!payload_keys.empty()) payload_public_key_ = payload_keys.front();  // A running upload relies on one.
   pair_key_cache_.clear();
   payload_pair_key_cache_.clear();
   ++generation_;

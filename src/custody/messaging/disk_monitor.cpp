@@ -188,6 +188,10 @@ void DiskMonitor::expire_losses() {
 
 void DiskMonitor::save_history() {
   put_node_record(context_.store, kHistoryRecord, history_);
+  // Only a current member can relay a gateway's reply, and that member has the fleet document.
+  context_.link_obstacles.set_awaiting_gateway(
+      context_.key_directory.is_read_only && context_.is_orbital(context_.self) &&
+      std::ranges::none_of(history_.witnesses, std::bind_front(&NodeContext::is_gateway, &context_)));
   update_problems();
 }
 

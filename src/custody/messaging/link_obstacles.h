@@ -12,6 +12,9 @@ class LinkObstacles {
   void set_inhibited(bool is_inhibited) {
     if (std::exchange(is_inhibited_, is_inhibited) != is_inhibited) change_observers.notify_observers();
   }
+  void set_awaiting_gateway(bool is_awaiting) {
+    if (std::exchange(is_awaiting_gateway_, is_awaiting) != is_awaiting) change_observers.notify_observers();
+  }
   void set_mismatch(NodeId peer, const std::optional<PeerMismatch>& mismatch) {
     mismatches_.erase(peer);
     if (mismatch) mismatches_.emplace(peer, *mismatch);
@@ -28,6 +31,8 @@ class LinkObstacles {
     return grant != pass_grants_.end() ? grant->second : PassGrant{.has_downlink = true, .has_uplink = true};
   }
   bool is_inhibited() const { return is_inhibited_; }
+  // An orbital node with a new disk may have forgotten that the fleet has removed a station.
+  bool is_awaiting_gateway() const { return is_awaiting_gateway_; }
   const std::map<NodeId, PeerMismatch>& get_mismatches() const { return mismatches_; }
 
   ObserverList<> change_observers;
@@ -35,6 +40,7 @@ class LinkObstacles {
 
  private:
   bool is_inhibited_ = false;
+  bool is_awaiting_gateway_ = false;
   std::map<NodeId, PeerMismatch> mismatches_;
   PassGrants pass_grants_;
 };

@@ -135,11 +135,7 @@ struct PeerStatus {
   // Of the station in a ground contact: what it claims, or from the gateway what the command log has.
   std::optional<ServiceRecord> service;
 
-  bool uses_plan_requests = false;  // Every node sets it, except those of 0.4.0, which set the next two.
-  // From a station with a loaded plan to a gateway: the id of that gateway's signatures that it has, or 0.
-  std::optional<std::uint64_t> plan_signature_id;
-  // From an orbital node: it has a loaded plan whose contacts it has not verified.
-  bool has_unsigned_plan = false;
+  bool uses_plan_requests = false;  // Every release from 0.5.0 on sets it.
   bool is_draining = false;         // From a station.
   bool lacks_pull_storage = false;  // From a station. A drained one has no free_units, but serves pulls.
   bool has_failed_disk = false;     // From a ground node that cannot commit: its claims no longer count.
@@ -154,10 +150,10 @@ struct PeerStatus {
   std::uint64_t scope_generation = 0;  // From a gateway to a station. See custody_scope.h.
 
   OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
-             replication_rate, processed_work_count, service, plan_signature_id, has_unsigned_plan,
-             is_draining, lacks_pull_storage, decommissions, returned_nodes, unreachable_stations,
-             has_failed_disk, paused_pushes, uses_plan_requests, is_spilling_slowly, handover_delay,
-             fleet_version, scope_generation)
+             replication_rate, processed_work_count, service, kRetiredField<std::optional<std::uint64_t>>,
+             kRetiredField<bool>, is_draining, lacks_pull_storage, decommissions, returned_nodes,
+             unreachable_stations, has_failed_disk, paused_pushes, uses_plan_requests, is_spilling_slowly,
+             handover_delay, fleet_version, scope_generation)
 };
 
 struct StatusRequest {

@@ -28,12 +28,20 @@ struct CustodyCounters {
   std::uint64_t neighbor_discarded_bytes = 0;  // They failed verification.
 };
 
+// It survives the loss of the data directory.
+struct KeyDirectoryAccess {
+  FileSystem* file_system = nullptr;  // Null if the node has none.
+  Path path;
+  bool is_read_only = false;  // It then cannot tell a new disk what the node has given up.
+};
+
 struct NodeContext : LinkEnvironment {
   CustodyStore& store;
   TraceSink* trace = nullptr;
   SharedPlan plan;
   CustodyPolicy* policy = nullptr;                                    // Set by the role before the loop runs.
   CustodyListener* listener = &CustodyListener::get_null_listener();  // The role may set it too.
+  KeyDirectoryAccess key_directory;
   CustodyCounters counters;
   LinkObstacles link_obstacles;
   std::uint64_t fleet_version = 0;  // Of the node's fleet document, or 0.

@@ -92,6 +92,13 @@ void StreamCursor::skip_to(const ChainOrder& chains, const StreamEntry& entry) {
   last_id = entry.predecessor_id;
 }
 
+// Unlike skip_to(), it abandons nothing: an earlier push that still arrives is recovered too.
+void StreamCursor::pass_push(const ChainOrder& chains, const ChainEnd& push) {
+  const std::uint64_t passed_count = position.chain == push.position.chain ? position.index : 0;
+  move_to(chains, {.id = push.id, .position = push.position},
+          last_sequence + subtract_saturating(push.position.index, passed_count));
+}
+
 // A version 1 value has one or two further fields, depending on the release.
 StreamCursor decode_stream_cursor(ByteView stored_value) {
   if (!is_version_1_value(stored_value)) return decode_stored_value<StreamCursor>(stored_value);

@@ -63,6 +63,7 @@ struct StreamCursor {
   void move_to(const ChainOrder& chains, const StreamEntry& entry, std::uint64_t sequence);
   // Moves to just before `entry`, whatever precedes it.
   void skip_to(const ChainOrder& chains, const StreamEntry& entry);
+  void pass_push(const ChainOrder& chains, const ChainEnd& push);
 
   OBT_FIELDS(last_sequence, last_id, position, ordinal, abandoned_through, chain_ends, reserved_count)
   OBT_VERSION_1_FIELDS(last_sequence, last_id, kRetiredField<TransferId>,

@@ -100,11 +100,14 @@ std::optional<PayloadSecret> derive_pull_secret(const Content& content, const Pa
   return keys.derive_file_secret(encryption.key_id, content.sha256);
 }
 
-std::optional<PayloadEncryption> wrap_pull_secret(const Manifest& request, const Content& content,
-                                                  const PayloadEncryption& current, NodeId gateway,
-                                                  const KeyRing& keys) {
+PayloadEncryption wrap_pull_secret(const Manifest& request, const Content& content,
+                                   const PayloadEncryption& current, NodeId gateway, const KeyRing& keys) {
   const std::vector<KeyId> key_ids = keys.list_payload_key_ids();
-  if (key_ids.empty()) return std::nullopt;
+  if (key_ids.empty()) {
+    if (current.wrapping_node != kNoNode) return current;
+    return {.key_id = derive_key_id(keys.find_payload_public_key().value_or(PublicKey())),
+            .wrapping_node = gateway};
+  }
   PayloadEncryption encryption{
       .key_id = std::ranges::count(key_ids, current.key_id) > 0 ? current.key_id : key_ids.front(),
       .wrapping_node = gateway};

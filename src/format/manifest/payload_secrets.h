@@ -41,10 +41,9 @@ std::optional<PayloadSecret> derive_pull_secret(const Content& content, const Pa
                                                 const KeyRing& keys);
 
 // The `encryption` of a gateway's reply to `request`. It keeps the payload key of `current` if the gateway
-// has that. Returns nullopt if it has none.
-std::optional<PayloadEncryption> wrap_pull_secret(const Manifest& request, const Content& content,
-                                                  const PayloadEncryption& current, NodeId gateway,
-                                                  const KeyRing& keys);
+// has that. Without any, the result wraps no secret, and the pull waits for a key.
+PayloadEncryption wrap_pull_secret(const Manifest& request, const Content& content,
+                                   const PayloadEncryption& current, NodeId gateway, const KeyRing& keys);
 // On the orbital node. Returns nullopt if the secret is of another file, or was wrapped with a retired key.
 std::optional<PayloadSecret> unwrap_pull_secret(const Manifest& request, const Content& content,
                                                 const PayloadEncryption& encryption, const KeyRing& keys);

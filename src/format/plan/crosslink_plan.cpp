@@ -21,13 +21,15 @@ std::vector<Crosslink> read_crosslink_file(const TextSource& source, const Clust
                               [&](std::string_view name) { return names.get_node_id(name, Role::kOrbital); });
 }
 
-std::vector<Crosslink> read_crosslink_table(const TextSource& source,
-                                            const std::function<NodeId(std::string_view)>& resolve_name) {
+std::vector<Crosslink> read_crosslink_table(
+    const TextSource& source, const std::function<std::optional<NodeId>(std::string_view)>& resolve_name) {
   std::vector<Crosslink> crosslinks;
   read_csv_table(source, kCrosslinkColumns, [&](const CsvRow& row) {
-    const Crosslink crosslink{row.parse_field("node", resolve_name), row.parse_field("peer", resolve_name),
-                              row.parse_field("start", parse_time), row.parse_field("end", parse_time),
-                              row.get_mbps("mbps")};
+    const std::optional<NodeId> node = row.parse_field("node", resolve_name);
+    const std::optional<NodeId> peer = row.parse_field("peer", resolve_name);
+    if (!node || !peer) return;
+    const Crosslink crosslink{*node, *peer, row.parse_field("start", parse_time),
+                              row.parse_field("end", parse_time), row.get_mbps("mbps")};
     if (crosslink.node == crosslink.peer)
       throw Error(ErrorCode::kInvalidArgument, "node and peer are both '{}'", row.get_text("node"));
     if (crosslink.end <= crosslink.start)

@@ -8,8 +8,9 @@ namespace obt {
 
 // Both read the columns node,peer,start,end,mbps, and throw kInvalidArgument with the file, line and cause.
 std::vector<Crosslink> read_crosslink_file(const TextSource& source, const ClusterConfig& cluster);
-std::vector<Crosslink> read_crosslink_table(const TextSource& source,
-                                            const std::function<NodeId(std::string_view)>& resolve_name);
+// It skips a row for which resolve_name returns nullopt.
+std::vector<Crosslink> read_crosslink_table(
+    const TextSource& source, const std::function<std::optional<NodeId>(std::string_view)>& resolve_name);
 
 // Omits the crosslinks of nodes that have left `cluster`.
 std::string format_crosslinks(std::span<const Crosslink> crosslinks, const ClusterConfig& cluster);

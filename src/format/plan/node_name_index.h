@@ -1,6 +1,7 @@
 // Resolves the node names in the rows of a plan, ignoring letter case.
 #pragma once
 
+#include <map>
 #include <unordered_map>
 
 #include "base/config/cluster_config.h"
@@ -10,8 +11,13 @@ namespace obt {
 
 class NodeNameIndex {
  public:
-  explicit NodeNameIndex(const ClusterConfig& cluster) : cluster_(cluster) {
+  // A current name goes before a former one.
+  explicit NodeNameIndex(const ClusterConfig& cluster, const std::map<std::string, NodeId>& former_names = {})
+      : cluster_(cluster) {
     for (const NodeConfig& node : cluster.nodes) nodes_.emplace(to_lower_case(node.name), &node);
+    for (const auto& [name, id] : former_names) {
+      if (const NodeConfig* node = cluster.find_node(id)) nodes_.emplace(to_lower_case(name), node);
+    }
   }
 
   bool contains(std::string_view name) const { return nodes_.contains(to_lower_case(name)); }

@@ -29,17 +29,18 @@ PlanRow parse_plan_row(const CsvRow& fields) {
   return row;
 }
 
-// If first_unknown_name is not null, a row with a name that `cluster` lacks is skipped.
+// kNoNode skips the row.
+using NameResolver = std::function<NodeId(std::string_view name, Role expected_role)>;
+
+NameResolver create_strict_resolver(const ClusterConfig& cluster) {
+  return std::bind_front(&NodeNameIndex::get_node_id, NodeNameIndex(cluster));
+}
+
 std::vector<Contact> read_contacts(const TextSource& source, const ClusterConfig& cluster, NodeId local_node,
-                                   std::string* first_unknown_name) {
-  const NodeNameIndex names(cluster);
+                                   const NameResolver& resolve_name) {
   const auto resolve_node = [&](const CsvRow& fields, std::string_view column, Role expected_role) {
-    return fields.parse_field(column, [&](std::string_view name) -> NodeId {
-      if (first_unknown_name == nullptr || names.contains(name))
-        return names.get_node_id(name, expected_role);
-      if (first_unknown_name->empty()) *first_unknown_name = name;
-      return kNoNode;
-    });
+    return fields.parse_field(column,
+                              [&](std::string_view name) { return resolve_name(name, expected_role); });
   };
   const bool needs_only_own_rows = local_node != kNoNode &&
                                    cluster.get_node(local_node).role == Role::kOrbital &&
@@ -77,29 +78,39 @@ std::vector<PlanRow> read_plan_rows(const TextSource& source) {
 }
 
 std::vector<Contact> read_plan_contacts(const TextSource& source, const ClusterConfig& cluster) {
-  return read_contacts(source, cluster, kNoNode, /*first_unknown_name=*/nullptr);
+  return read_contacts(source, cluster, kNoNode, create_strict_resolver(cluster));
 }
 
 ContactPlan read_plan_file(const TextSource& source, const ClusterConfig& cluster, NodeId local_node) {
-  return {0, read_contacts(source, cluster, local_node, /*first_unknown_name=*/nullptr)};
+  return {0, read_contacts(source, cluster, local_node, create_strict_resolver(cluster))};
 }
 
-InitialPlan read_initial_plan(const ClusterConfig& cluster, NodeId local_node) {
+InitialPlan read_initial_plan(const ClusterConfig& cluster, NodeId local_node,
+                              const std::map<std::string, NodeId>& former_names) {
   PlanFileErrors errors;
   std::vector<Contact> contacts;
   RelayPlan relay_plan;
+  const NodeNameIndex names(cluster, former_names);
+  const auto resolve_name = [&](const Path& path, std::string& error, std::string_view name, Role role) {
+    if (names.contains(name)) return names.get_node_id(name, role);
+    if (error.empty())
+      error = fmt::format("{} names '{}', which the cluster file lacks", path.string(), escape_text(name));
+    return kNoNode;
+  };
   try {
-    std::string name;
-    contacts = read_contacts(cluster.plan, cluster, local_node, &name);
-    if (!name.empty())
-      errors.contacts = fmt::format("{} names '{}', which the cluster file lacks", cluster.plan.string(),
-                                    escape_text(name));
+    contacts =
+        read_contacts(cluster.plan, cluster, local_node,
+                      std::bind_front(resolve_name, std::cref(cluster.plan), std::ref(errors.contacts)));
   } catch (const Error& error) {
     errors.contacts = error.what();
   }
   try {
-    if (cluster.has_crosslinks() && cluster.get_node(local_node).role != Role::kStation)
-      relay_plan.crosslinks = read_crosslink_file(cluster.crosslink_plan, cluster);
+    if (cluster.has_crosslinks() && cluster.get_node(local_node).role != Role::kStation) {
+      relay_plan.crosslinks = read_crosslink_table(cluster.crosslink_plan, [&](std::string_view name) {
+        const NodeId id = resolve_name(cluster.crosslink_plan, errors.crosslinks, name, Role::kOrbital);
+        return id == kNoNode ? std::nullopt : std::optional(id);
+      });
+    }
   } catch (const Error& error) {
     errors.crosslinks = error.what();
   }

@@ -1,6 +1,8 @@
 // Reads and writes plan.csv. Readers throw kInvalidArgument with the file, line and cause.
 #pragma once
 
+#include <map>
+
 #include "base/config/text_file.h"
 #include "format/plan/contact_plan.h"
 
@@ -45,7 +47,8 @@ struct InitialPlan {
 
 // For a node's start, which an outdated file must not prevent. Skips the rows of unknown nodes. After any
 // other error, the plan has no row of that file. A station needs no crosslinks.
-InitialPlan read_initial_plan(const ClusterConfig& cluster, NodeId local_node);
+InitialPlan read_initial_plan(const ClusterConfig& cluster, NodeId local_node,
+                              const std::map<std::string, NodeId>& former_names = {});
 ContactPlan parse_plan_text(std::string_view text, const ClusterConfig& cluster);
 
 // Omits the contacts of nodes that have left `cluster`.

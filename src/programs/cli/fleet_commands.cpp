@@ -16,6 +16,7 @@ struct FleetApplyOptions {
   bool should_balance = false;
   bool is_forced = false;
   std::vector<std::string> restored_names;
+  std::vector<std::string> replaced_names;
   std::vector<std::string> removed_names;
 };
 
@@ -80,18 +81,23 @@ std::map<NodeId, KeyReport> parse_key_reports(const ClusterConfig& cluster, cons
 }
 
 // Orbital nodes encrypt with the document's payload key, so it waits until no archive node lacks the secret.
-std::optional<PublicKey> select_payload_key(const ClusterConfig& cluster, const Json& nodes) {
+std::optional<PublicKey> select_payload_key(const ClusterConfig& cluster, const FleetDocument& previous,
+                                            const Json& nodes) {
   const Path path = get_payload_keys_path(cluster);
   if (!std::filesystem::exists(path)) return std::nullopt;
   const PublicKey key = KeyPair(read_secret_keys(path).front().key).get_public_key();
+  if (key == previous.header.payload_key) return key;
   for (const Json& node : nodes) {
-    if (node["role"] != "archive" || node["state"] == "out_of_service" || !node.contains("fleet_version") ||
+    // The first key waits for no silent node, because nothing is sent without one.
+    const bool is_exempt = !node.contains("fleet_version") && !previous.header.payload_key;
+    if (node["role"] != "archive" || node["state"] == "out_of_service" || is_exempt ||
         node.value("payload_key_ids", std::set<std::string>()).contains(format_hex(derive_key_id(key))))
       continue;
-    fmt::print(stderr,
-               "obt: the payload key is not announced yet, because {} lacks it. Copy that node its key "
-               "directory, send it SIGHUP, and apply again.\n",
-               node["name"].get<std::string>());
+    fmt::print(
+        stderr,
+        "obt: the payload key is not announced yet, because {} has not reported it. Copy that node its key "
+        "directory, send it SIGHUP, and apply again.\n",
+        node["name"].get<std::string>());
     return std::nullopt;
   }
   return key;
@@ -152,6 +158,17 @@ void check_removals_are_named(const FleetRevision& revision, const std::vector<s
 
 // A removal ends the node's transfers permanently.
 void check_removed_nodes_are_idle(ClientSession& session, const FleetRevision& revision, const Json& nodes) {
+  for (const auto& [id, member] : revision.document.members) {
+    const MemberIdentity& identity = member->identity;
+    if (session.node.role == Role::kArchive || !identity.is_removed || identity.role != Role::kOrbital ||
+        std::ranges::count(revision.removed_names, identity.name) == 0)
+      continue;
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        "a station cannot tell whether {} has pending transfers; name an archive node with --node, or "
+        "add --force",
+        identity.name);
+  }
   for (const Json& node : nodes) {
     const std::string name = node["name"];
     if (node["role"] != "orbital" || std::ranges::count(revision.removed_names, name) == 0) continue;
@@ -164,8 +181,35 @@ void check_removed_nodes_are_idle(ClientSession& session, const FleetRevision& r
   }
 }
 
-// A station of release 0.4.0 gets no document, and would send a moved node's reports to its former owner.
-void check_balancing_is_possible(const ClientSession& session, const Json& nodes) {
+// A station behind a NAT learns a new address only from a gateway whose address it has.
+void check_stations_reach_a_gateway(const FleetDocument& previous, const FleetDocument& document,
+                                    const Json& nodes) {
+  const auto find_oldest_address = [](const FleetDocument& fleet) {
+    std::uint64_t version = UINT64_MAX;
+    for (const auto& [id, member] : fleet.members) {
+      if (member->identity.role == Role::kArchive && !member->identity.is_removed)
+        version = std::min(version, member->details.address_version);
+    }
+    return get_fleet_version_number(version);
+  };
+  const std::uint64_t required_version = find_oldest_address(document);
+  if (required_version <= find_oldest_address(previous)) return;
+  for (const auto& [id, member] : document.members) {
+    const std::string& name = member->identity.name;
+    const auto node = std::ranges::find_if(nodes, [&](const Json& entry) { return entry["name"] == name; });
+    if (member->identity.role != Role::kStation || member->identity.is_removed || node == nodes.end() ||
+        ((*node)["state"] != "unreachable" && (*node)["state"] != "unknown") ||
+        node->value("fleet_version", 0U) >= required_version)
+      continue;
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        "{0} is silent, and would know the address of no archive node, so nothing was applied. If it is "
+        "behind a NAT, apply with --node {0} first; otherwise add --force",
+        name);
+  }
+}
+
+void check_balancing_is_possible(const ClientSession& session) {
   if (session.node.role != Role::kArchive) throw UsageError("--balance needs --node to name an archive node");
   for (const NodeConfig& node : session.cluster.nodes) {
     if (node.traffic_weight == 1) continue;
@@ -173,20 +217,28 @@ void check_balancing_is_possible(const ClientSession& session, const Json& nodes
                 "--balance sets all weights, so remove traffic_weight={} of {} from the cluster file",
                 node.traffic_weight, node.name);
   }
-  for (const Json& node : nodes) {
-    if (node["role"] != "station" || node["state"] == "out_of_service" || !node.contains("report_time") ||
-        node.contains("fleet_version"))
-      continue;
-    throw Error(ErrorCode::kInvalidArgument,
-                "--balance needs the fleet document on every station: upgrade {} first",
-                node["name"].get<std::string>());
+}
+
+// Unless the node has refused the document, it may have it. The next run then sends this version again,
+// instead of signing another with its number.
+void load_revision(ClientSession& session, const FleetDocument& document) {
+  const FleetDocument stored = read_fleet_document(session.cluster);
+  write_fleet_document(session.cluster, document);
+  try {
+    session.client.load_fleet_document(encode_fleet_document(document));
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kUnauthorized || error.get_code() == ErrorCode::kInvalidArgument)
+      write_fleet_document(session.cluster, stored);
+    throw;
   }
 }
 
 ExitStatus run_fleet_apply(ClientSession& session, const FleetApplyOptions& options) {
   ClusterConfig cluster = session.cluster;
   if (session.node.role == Role::kOrbital) throw UsageError("--node must name an archive node or a station");
-  for (const NodeConfig& node : cluster.nodes) check_private_file(get_key_paths(cluster, node).secret_keys);
+  if (!std::filesystem::exists(get_fleet_secret_path(cluster))) {  // This may be a node's own directory.
+    for (const NodeConfig& node : cluster.nodes) check_private_file(get_key_paths(cluster, node).secret_keys);
+  }
   const Json fleet = session.client.get_json("/v1/fleet");
   if (fleet.contains("document")) check_private_file(get_fleet_secret_path(cluster));
   const KeyPair fleet_key = ensure_fleet_key(cluster);
@@ -195,7 +247,7 @@ ExitStatus run_fleet_apply(ClientSession& session, const FleetApplyOptions& opti
   inherit_traffic_weights(cluster, previous);
   std::optional<GatewayImbalance> imbalance;
   if (options.should_balance) {
-    check_balancing_is_possible(session, nodes);
+    check_balancing_is_possible(session);
     imbalance = balance_traffic_weights(cluster, fetch_recent_traffic(session.client, cluster));
   }
   FleetEdit edit{.cluster = cluster,
@@ -205,16 +257,22 @@ ExitStatus run_fleet_apply(ClientSession& session, const FleetApplyOptions& opti
                  .requests_new_keys = options.should_rotate,
                  .ignores_lagging_nodes = options.is_forced,
                  .version_tag = SystemRandom().draw_value<std::uint16_t>()};
-  if (session.node.role == Role::kArchive) edit.payload_key = select_payload_key(cluster, nodes);
+  if (session.node.role == Role::kArchive) edit.payload_key = select_payload_key(cluster, previous, nodes);
   for (const std::string& name : options.restored_names)
     edit.restored_nodes.insert(cluster.get_node(name).id);
+  for (const std::string& name : options.replaced_names)
+    edit.replaced_nodes.insert(cluster.get_node(name).id);
   const FleetRevision revision = revise_fleet_document(previous, edit, fleet_key);
   check_removals_are_named(revision, options.removed_names);
-  if (!options.is_forced) check_removed_nodes_are_idle(session, revision, nodes);
-  // After a failed load, the next run sends this version again instead of signing another with its number.
-  write_fleet_document(cluster, revision.document);
-  session.client.load_fleet_document(encode_fleet_document(revision.document));
-  print_revision(session, revision, revision.document.header.version != previous.header.version, imbalance);
+  if (!options.is_forced) {
+    check_removed_nodes_are_idle(session, revision, nodes);
+    if (session.node.role == Role::kArchive)
+      check_stations_reach_a_gateway(previous, revision.document, nodes);
+  }
+  load_revision(session, revision.document);
+  const bool is_new = revision.document.header.version != previous.header.version ||
+                      fleet["version"] != get_fleet_version_number(previous.header.version);
+  print_revision(session, revision, is_new, imbalance);
   return ExitStatus::kSuccess;
 }
 
@@ -229,9 +287,8 @@ void register_fleet_commands(Command root) {
                  "Have every node generate a new key; each later apply takes the next step");
   apply.add_flag("--balance", &options.should_balance,
                  "Share the satellites among the archive nodes by their pushes of the last day");
-  apply.add_flag(
-      "--force", &options.is_forced,
-      "Remove a node with pending transfers, or take a step of a rotation that may lock some nodes out");
+  apply.add_flag("--force", &options.is_forced,
+                 "Remove a node with pending transfers, or take a step that may lock some nodes out");
   apply
       .add_option("--remove", &options.removed_names,
                   "Remove a node that you have deleted from the cluster file")
@@ -239,6 +296,10 @@ void register_fleet_commands(Command root) {
   apply
       .add_option("--restore-key", &options.restored_names,
                   "Return a node to the key that `obt keygen` issued, also after its removal")
+      .set_value_name("NAME");
+  apply
+      .add_option("--replace-key", &options.replaced_names,
+                  "Give a node the new key from `obt keygen`, and lock out its previous one")
       .set_value_name("NAME");
   apply.set_footer(
       "Run it where the complete key directory is. The document spreads over the links.\n"

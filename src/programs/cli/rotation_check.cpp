@@ -84,7 +84,8 @@ class DistributionCheck {
     const bool has_peer_keys = fleet_version > 0 ? is_document_current_ && fleet_version == fleet_version_
                                                  : public_keys_id == node.expected_public_keys_id;
     // A node that was added during the rotation has keys that are newer than this node's own.
-    if (report.value("state", "") == "out_of_service" ||
+    // A decommissioned orbital node may return, and nobody could give it its files then.
+    if ((report.value("state", "") == "out_of_service" && report["role"] != "orbital") ||
         (has_own_key && (state_ == KeyState::kActive || has_peer_keys))) {
       pending_nodes_.erase(entry);
     } else if (fleet_version > 0 && (has_own_key || !is_document_current_)) {

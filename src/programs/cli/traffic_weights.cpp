@@ -63,8 +63,7 @@ TrafficTable fetch_recent_traffic(ApiClient& client, const ClusterConfig& cluste
 }
 
 void inherit_traffic_weights(ClusterConfig& cluster, const FleetDocument& document) {
-  if (std::ranges::any_of(cluster.nodes, [](const NodeConfig& node) { return node.traffic_weight != 1; }))
-    return;
+  if (cluster.has_traffic_weights || document.header.has_configured_weights) return;
   std::map<NodeId, std::uint32_t> weights;
   std::uint64_t total_weight = 0;
   for (const auto& [id, member] : document.members) {

@@ -15,6 +15,8 @@ constexpr Duration kUpdateInterval = 500ms;
 constexpr std::size_t kMaximumConcurrentContactCount = 256;
 // Each chunk lasts for about two beacons, which take up to half of the uplink, at intervals of 10 ms or more.
 constexpr Duration kMinimumChunkInterval = 20ms;
+constexpr Duration kMinimumCrosslinkChunkInterval = 150ms;  // A crosslink has a beacon every 100 ms.
+constexpr Duration kRequestRetryInterval = 3s;
 constexpr std::size_t kUplinkBytesPerChunk = 5 * kMaximumBeaconPayloadBytes;
 
 bool transmits_only_when_planned(const NodeConfig* node) {
@@ -27,6 +29,7 @@ PlanBroadcaster::PlanBroadcaster(CustodyAgent& agent, std::function<void(NodeId)
     : context_(agent.context),
       link_(*agent.link),
       peers_(agent.peers),
+      relays_(agent.relays),
       request_document_(std::move(request_document)) {
   update_timer_.arm_after(0s);
 }
@@ -48,8 +51,23 @@ std::map<NodeId, BitRate> PlanBroadcaster::list_silent_nodes() const {
   return uplinks;
 }
 
+std::map<NodeId, BitRate> PlanBroadcaster::list_silent_neighbors() const {
+  std::map<NodeId, BitRate> rates;
+  if (context_.plan->get_version() == 0) return rates;
+  const WallTime now = context_.get_wall_time();
+  for (const Crosslink& row : context_.plan->get_relay_plan().crosslinks) {
+    if (row.start + kSilenceBeforeBroadcast > now) break;
+    const NodeId neighbor = row.node == context_.self ? row.peer : row.node;
+    if (now < row.end && transmits_only_when_planned(context_.cluster.find_node(neighbor)) &&
+        std::ranges::count(relays_.get_status().crosslinks, neighbor, &LinkStatus::peer) == 0)
+      rates.try_emplace(neighbor, row.rate);
+  }
+  return rates;
+}
+
 void PlanBroadcaster::update_broadcasts() {
-  const std::map<NodeId, BitRate> uplinks = list_silent_nodes();
+  const bool is_orbital = context_.is_orbital(context_.self);
+  const std::map<NodeId, BitRate> uplinks = is_orbital ? list_silent_neighbors() : list_silent_nodes();
   std::erase_if(broadcasts_, [&](const auto& item) {
     const bool has_ended = !uplinks.contains(item.first);
     if (has_ended) link_.set_beacon_payload(item.first, {});
@@ -58,13 +76,23 @@ void PlanBroadcaster::update_broadcasts() {
   for (const auto& [node, uplink] : uplinks) {
     const auto [item, is_new] = broadcasts_.try_emplace(node, *this, node);
     Broadcast& broadcast = item->second;
-    broadcast.chunk_interval =
-        std::max(kMinimumChunkInterval, compute_transmission_time(kUplinkBytesPerChunk, uplink).value_or(0s));
-    if (is_new) request_document_(node);
+    broadcast.chunk_interval = std::max(is_orbital ? kMinimumCrosslinkChunkInterval : kMinimumChunkInterval,
+                                        compute_transmission_time(kUplinkBytesPerChunk, uplink).value_or(0s));
+    if (!is_new &&
+        (!broadcast.document.empty() || context_.get_time() < broadcast.request_time + kRequestRetryInterval))
+      continue;
+    broadcast.request_time = context_.get_time();
+    request_document_(node);
   }
   if (std::ranges::any_of(context_.cluster.nodes,
                           [](auto& node) { return transmits_only_when_planned(&node); }))
     update_timer_.arm_after(kUpdateInterval);
+}
+
+void PlanBroadcaster::repeat_requests() {
+  for (const auto& [node, broadcast] : broadcasts_) {
+    if (broadcast.document.empty()) request_document_(node);
+  }
 }
 
 void PlanBroadcaster::stop_broadcasts() {
@@ -94,7 +122,7 @@ void PlanBroadcaster::send_next_chunk(NodeId node) {
   broadcast.timer.arm_after(broadcast.chunk_interval);
 }
 
-std::optional<Bytes> PlanAssembler::add_chunk(NodeId station, const PlanChunk& chunk,
+std::optional<Bytes> PlanAssembler::add_chunk(NodeId sender, const PlanChunk& chunk,
                                               std::uint64_t lowest_version) {
   if (chunk.chunk_count > kMaximumChunkCount || chunk.index >= chunk.chunk_count ||
       chunk.data.size() > kChunkBytes) {
@@ -102,16 +130,16 @@ std::optional<Bytes> PlanAssembler::add_chunk(NodeId station, const PlanChunk& c
                 chunk.index, chunk.chunk_count, chunk.data.size());
   }
   if (chunk.version < lowest_version) {
-    assemblies_.erase(station);
+    assemblies_.erase(sender);
     return std::nullopt;
   }
-  Assembly& assembly = assemblies_[station];
+  Assembly& assembly = assemblies_[sender];
   if (assembly.document_id != chunk.document_id) assembly = {chunk.document_id};
   assembly.chunks.try_emplace(chunk.index, chunk.data);
   if (assembly.chunks.size() < chunk.chunk_count) return std::nullopt;
   Bytes document;
   for (const auto& [index, data] : assembly.chunks) document.insert(document.end(), data.begin(), data.end());
-  assemblies_.erase(station);
+  assemblies_.erase(sender);
   return document;
 }
 

@@ -50,6 +50,8 @@ PlanDistributor::PlanDistributor(CustodyAgent& agent, PlanKeeper& keeper)
   if (context_.is_station(context_.self)) proxy_.emplace(agent);
   if (context_.is_orbital(context_.self)) {
     assembler_.emplace();
+    if (context_.cluster.has_crosslinks())
+      neighbor_broadcaster_.emplace(agent, std::bind_front(&PlanDistributor::request_neighbor_part, this));
     agent.router.add_handler<PlanChunk>(std::bind_front(&PlanDistributor::handle_chunk, this));
   } else {
     agent.router.add_handler<PlanRequest>(std::bind_front(&PlanDistributor::handle_request, this));
@@ -60,23 +62,24 @@ PlanDistributor::PlanDistributor(CustodyAgent& agent, PlanKeeper& keeper)
 }
 
 void PlanDistributor::handle_cluster_change() {
-  if (server_) return server_->announce_signatures();
+  if (server_) return;
   if (proxy_) proxy_->update_broadcasts();
+  if (neighbor_broadcaster_) {
+    neighbor_broadcaster_->stop_broadcasts();  // The key of their signatures may have been retired.
+    neighbor_broadcaster_->update_broadcasts();
+  }
   needs_refresh_ = true;
   schedule_request(0s);
 }
 
 void PlanDistributor::handle_contact_state(NodeId peer, ContactState state) {
-  if (server_) server_->forget_peer(peer);
-  if (proxy_) proxy_->forget_peer(peer);
   // A gateway that has restarted may have other keys.
   needs_refresh_ |= proxy_ && state == ContactState::kOpen && context_.is_gateway(peer);
   if (peer == requested_peer_) schedule_request(0s);
+  if (neighbor_broadcaster_ && state == ContactState::kOpen) neighbor_broadcaster_->repeat_requests();
 }
 
-void PlanDistributor::handle_status(NodeId peer, const PeerStatus& status) {
-  if (server_ && !status.uses_plan_requests) server_->offer_whole_plan(peer, status);
-  if (proxy_ && !status.uses_plan_requests) proxy_->offer_contacts(peer, status);
+void PlanDistributor::handle_status(NodeId peer, const PeerStatus&) {
   if (request_timer_.is_armed() || !can_update_plan(peer)) return;
   const std::vector<NodeId> stations =
       proxy_ ? context_.cluster.list_nodes(Role::kStation) : std::vector<NodeId>();
@@ -100,7 +103,7 @@ void PlanDistributor::handle_chunk(const MessageOrigin& origin, const PlanChunk&
 bool PlanDistributor::can_update_plan(NodeId peer) const {
   const PeerStatus* status = agent_.peers.find_status(peer);
   const std::uint64_t version = keeper_.get_version();
-  return status != nullptr && status->uses_plan_requests && (assembler_ || context_.is_gateway(peer)) &&
+  return status != nullptr && (assembler_ || context_.is_gateway(peer)) &&
          (status->plan_version > version ||
           (status->plan_version == version && version > 0 && needs_refresh_));
 }
@@ -137,17 +140,44 @@ void PlanDistributor::send_request() {
       });
 }
 
+void PlanDistributor::request_neighbor_part(NodeId neighbor) {
+  const std::set<NodeId>& stations = agent_.peers.get_open_peers();
+  if (stations.empty()) return;
+  agent_.router.send_message(*std::next(stations.begin(), request_count_++ % stations.size()),
+                             PlanRequest{{{neighbor, PlanSummary()}}});
+}
+
+// An invalid part is requested again, from the next station.
+void PlanDistributor::broadcast_neighbor_part(const std::shared_ptr<const PlanDocument>& document,
+                                              const Buffer& buffer) {
+  const NodeId neighbor = document->parts.begin()->first;
+  const auto version = std::make_shared<std::uint64_t>();
+  context_.loop.submit_work(
+      WorkLane::kArchive,
+      [this, document, neighbor, version, gateways = context_.cluster.list_nodes(Role::kArchive)] {
+        std::optional<std::uint64_t> rejected_version;
+        if (const std::optional<ContactPlan> part = read_signed_part(
+                *document, {}, neighbor, {gateways.begin(), gateways.end()}, context_.keys, rejected_version))
+          *version = part->get_version();
+      },
+      [this, neighbor, version, buffer](const std::optional<Error>&) {
+        if (*version > 0 && *version >= keeper_.get_version())
+          neighbor_broadcaster_->start_broadcast(neighbor, *version, buffer);
+      });
+}
+
 void PlanDistributor::receive_document(NodeId peer, ByteView bytes) {
   if (!assembler_ && !context_.is_gateway(peer)) return;
   const auto document = std::make_shared<PlanDocument>();
+  const Buffer buffer = Buffer::copy_from(bytes);
   context_.loop.submit_work(
-      WorkLane::kArchive,
-      [document, buffer = Buffer::copy_from(bytes)] {
-        *document = decode_tagged<PlanDocument>(buffer.get_view());
-      },
-      [this, peer, document](const std::optional<Error>& error) {
+      WorkLane::kArchive, [document, buffer] { *document = decode_tagged<PlanDocument>(buffer.get_view()); },
+      [this, peer, document, buffer](const std::optional<Error>& error) {
         if (error) {
           ++context_.counters.invalid_messages;
+        } else if (neighbor_broadcaster_ && context_.is_station(peer) && document->parts.size() == 1 &&
+                   !document->parts.contains(context_.self)) {
+          broadcast_neighbor_part(document, buffer);
         } else if (assembler_) {
           accept_orbital_part(peer, document);
         } else if (document->parts.contains(server_ ? kNoNode : context_.self)) {
@@ -233,19 +263,15 @@ void PlanDistributor::adopt_plan(const PreparedPlan& prepared) {
 }
 
 void PlanDistributor::install_plan(const PreparedPlan& prepared) {
+  const bool is_later = prepared.plan->get_version() > keeper_.get_version();
   keeper_.replace_plan(prepared);
+  if (neighbor_broadcaster_ && is_later) neighbor_broadcaster_->stop_broadcasts();
   announce_version();
 }
 
 void PlanDistributor::announce_version() {
   schedule_request(0s);  // A peer may have a still newer version.
-  for (const NodeId peer : agent_.peers.get_open_peers()) {
-    agent_.signals.send_status(peer);
-    // The reply of a node of 0.4.0 shows whether another node has supplied the plan in the meantime.
-    if (const PeerStatus* status = agent_.peers.find_status(peer);
-        status != nullptr && !status->uses_plan_requests)
-      agent_.router.send_message(peer, StatusRequest{});
-  }
+  for (const NodeId peer : agent_.peers.get_open_peers()) agent_.signals.send_status(peer);
 }
 
 }  // namespace obt

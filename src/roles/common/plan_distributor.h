@@ -26,6 +26,8 @@ class PlanDistributor {
   bool can_update_plan(NodeId peer) const;
   void schedule_request(Duration delay);
   void send_request();
+  void request_neighbor_part(NodeId neighbor);
+  void broadcast_neighbor_part(const std::shared_ptr<const PlanDocument>& document, const Buffer& buffer);
   void receive_document(NodeId peer, ByteView bytes);
   void accept_ground_part(const std::shared_ptr<const PlanDocument>& document);
   void accept_orbital_part(NodeId station, const std::shared_ptr<const PlanDocument>& document);
@@ -36,9 +38,10 @@ class PlanDistributor {
   CustodyAgent& agent_;
   NodeContext& context_ = agent_.context;
   PlanKeeper& keeper_;
-  std::optional<PlanServer> server_;        // On a gateway.
-  std::optional<PlanProxy> proxy_;          // On a station.
-  std::optional<PlanAssembler> assembler_;  // On an orbital node.
+  std::optional<PlanServer> server_;                     // On a gateway.
+  std::optional<PlanProxy> proxy_;                       // On a station.
+  std::optional<PlanAssembler> assembler_;               // On an orbital node.
+  std::optional<PlanBroadcaster> neighbor_broadcaster_;  // On one with crosslinks.
   // A part also depends on the gateway's keys and crosslink file, so an equal version is requested once more.
   bool needs_refresh_ = false;
   bool is_preparing_plan_ = false;

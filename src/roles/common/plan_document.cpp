@@ -1,7 +1,5 @@
 #include "roles/common/plan_document.h"
 
-#include <boost/endian/conversion.hpp>
-
 #include "base/wire/tagged_encoding.h"
 #include "format/manifest/hash_chain.h"
 #include "format/plan/plan_encoding.h"
@@ -20,10 +18,6 @@ std::string format_part_message(const ContactPlan& part, NodeId orbital_node) {
 
 }  // namespace
 
-std::uint64_t PlanSignatures::compute_id() const {
-  return boost::endian::load_big_u64(compute_sha256(encode_tagged(*this)).data()) | 1;
-}
-
 PartSignatures sign_part(const ContactPlan& part, NodeId orbital_node, NodeId signer, const KeyRing& keys) {
   return {signer, keys.sign_message(as_bytes(format_part_message(part, orbital_node))),
           keys.sign_message(as_bytes(format_contacts_message(part, orbital_node)))};
@@ -33,16 +27,6 @@ bool verify_part(const ContactPlan& part, NodeId orbital_node, const PartSignatu
                  const KeyRing& keys) {
   return keys.verify_signature(signatures.signer, as_bytes(format_part_message(part, orbital_node)),
                                signatures.whole_part);
-}
-
-PlanSignatures sign_contacts(const ContactPlan& plan, std::span<const NodeId> orbital_nodes, NodeId signer,
-                             const KeyRing& keys) {
-  PlanSignatures signatures{signer, plan.get_version()};
-  for (const NodeId node : orbital_nodes) {
-    signatures.by_orbital_node[node] =
-        keys.sign_message(as_bytes(format_contacts_message(plan.select_contacts(node), node)));
-  }
-  return signatures;
 }
 
 PlanDocument create_contacts_document(const ContactPlan& part, NodeId orbital_node,

@@ -41,14 +41,12 @@ struct PlanSignatures {
   std::uint64_t version = 0;
   std::map<NodeId, Signature> by_orbital_node;
 
-  std::uint64_t compute_id() const;  // Never 0.
-
   OBT_FIELDS(signer, version, by_orbital_node)
 };
 
 struct PlanDocument {
-  // The form that needs no request, for beacons and for nodes of 0.4.0. It has only contacts.
-  Bytes encoded_plan;  // Empty if the recipient, a station, has the plan and lacks only the signatures.
+  // The form that needs no request, for a station's beacons. It has only contacts.
+  Bytes encoded_plan;
   std::vector<PlanSignatures> signatures;
   std::map<NodeId, PlanPart>
       parts;  // The reply to a PlanRequest. The part of any gateway has the key kNoNode.
@@ -60,8 +58,6 @@ PartSignatures sign_part(const ContactPlan& part, NodeId orbital_node, NodeId si
 bool verify_part(const ContactPlan& part, NodeId orbital_node, const PartSignatures& signatures,
                  const KeyRing& keys);
 
-PlanSignatures sign_contacts(const ContactPlan& plan, std::span<const NodeId> orbital_nodes, NodeId signer,
-                             const KeyRing& keys);
 PlanDocument create_contacts_document(const ContactPlan& part, NodeId orbital_node,
                                       const PartSignatures& signatures);
 // Whether `signatures` vouches that `plan` has exactly the contacts of orbital_node.

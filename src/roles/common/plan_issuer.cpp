@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <charconv>
+#include <mutex>
 
 #include "archive/object_store/record_format.h"
+#include "base/core/file_operations.h"
 #include "format/plan/plan_encoding.h"
 #include "format/plan/plan_version.h"
 
@@ -42,6 +44,27 @@ void store_plan(ObjectStore& store, std::uint64_t version, const Bytes& encoded_
   for (const std::uint64_t stored_version : list_stored_versions(store)) {
     if (stored_version < version) store.remove_record(format_plan_key(stored_version));
   }
+}
+
+// Raises the version in the key directory to `version`, and returns the result. It outlasts the loss of the
+// store and of every ground disk, after which an orbital node that may not transmit cannot report its
+// version.
+std::uint64_t raise_recorded_version(const KeyDirectoryAccess& keys, std::uint64_t version) {
+  if (keys.file_system == nullptr || keys.is_read_only) return version;
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
+  const Path path = keys.path / "plan_version";
+  try {
+    const Bytes record =
+        keys.file_system->get_status(path) ? read_whole_file(*keys.file_system, path) : Bytes();
+    std::uint64_t recorded_version = 0;
+    std::from_chars(as_text(record).data(), as_text(record).data() + record.size(), recorded_version);
+    if (recorded_version >= version) return recorded_version;
+    replace_file_durably(*keys.file_system, path, as_bytes(std::to_string(version)));
+  } catch (const Error& error) {
+    spdlog::warn("cannot update {}: {}", path.string(), error.what());
+  }
+  return version;
 }
 
 ContactPlan read_stored_plan(ObjectStore& store, std::uint64_t version) {
@@ -109,8 +132,10 @@ void PlanIssuer::load_plan(const SharedPlan& plan, const LoadCallback& callback)
                             known_version = std::max(get_version(), highest_reported_version_),
                             random_value =
                                 context_.random.draw_value<std::uint64_t>()](std::uint64_t stored_version) {
-    const std::uint64_t version =
-        compute_next_plan_version(std::max(known_version, stored_version), random_value);
+    const std::uint64_t version = compute_next_plan_version(
+        raise_recorded_version(context_.key_directory, std::max(known_version, stored_version)),
+        random_value);
+    raise_recorded_version(context_.key_directory, version);
     RelayPlan relay_plan = plan->get_relay_plan();
     if (!relay_plan.is_loaded) relay_plan = read_loaded_crosslinks(*store_, stored_version, *current_plan);
     *prepared = keeper_.prepare_plan(plan->derive_plan(version, std::move(relay_plan)));

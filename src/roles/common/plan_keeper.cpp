@@ -43,7 +43,9 @@ PlanKeeper::PlanKeeper(NodeContext& context, const PlanFileErrors& errors) : con
   if (!errors.crosslinks.empty() && !context_.plan->get_relay_plan().is_loaded) {
     context_.problems.report_problem(
         kCrosslinkPlanInvalid,
-        {.message = "the node treats every crosslink as unplanned: " + errors.crosslinks,
+        {.message =
+             fmt::format("the node has no loaded crosslinks, and uses {} rows of its crosslink file: {}",
+                         context_.plan->get_relay_plan().crosslinks.size(), errors.crosslinks),
          .remedy = "Load the crosslinks with `obt plan load --crosslinks`, or correct the file and restart "
                    "the node."});
   }

@@ -42,26 +42,23 @@ PlanProxy::PlanProxy(CustodyAgent& agent)
 void PlanProxy::set_reserve(SharedPlanReserve reserve) {
   reserve_ = std::move(reserve);
   put_node_record(context_.store, kReserveRecord, *reserve_);
-  offered_nodes_.clear();
   broadcaster_.stop_broadcasts();
 }
 
 void PlanProxy::handle_request(NodeId orbital_node, const PlanRequest& request) {
   const auto summary = request.summaries.find(orbital_node);
+  if (const NodeId neighbor = request.summaries.size() == 1 ? request.summaries.begin()->first : kNoNode;
+      neighbor != orbital_node && context_.is_orbital(orbital_node) && context_.is_orbital(neighbor) &&
+      context_.cluster.has_crosslinks()) {
+    requesting_neighbors_[neighbor].insert(orbital_node);
+    return fetch_part(neighbor, {});
+  }
   if (!context_.is_orbital(orbital_node) || summary == request.summaries.end() ||
       summary->second.chunk_hashes.size() > kMaximumForwardedHashBytes)
     throw Error(ErrorCode::kMalformedData,
-                "a station serves only an orbital node's request for its own part");
+                "a station serves only an orbital node's request for its own or one neighbor's part");
   validate_summary(summary->second);
   fetch_part(orbital_node, summary->second);
-}
-
-void PlanProxy::offer_contacts(NodeId orbital_node, const PeerStatus& status) {
-  const std::uint64_t version = context_.plan->get_version();
-  const bool is_outdated =
-      status.plan_version < version || (status.plan_version == version && status.has_unsigned_plan);
-  if (is_outdated && context_.is_orbital(orbital_node) && offered_nodes_.insert(orbital_node).second)
-    fetch_part(orbital_node, {});
 }
 
 // The gateway goes first, because the keys of the reserve's signatures may have been replaced.
@@ -117,12 +114,16 @@ void PlanProxy::answer_from_reserve(NodeId orbital_node, const PlanSummary& summ
 }
 
 void PlanProxy::deliver_part(NodeId orbital_node, const PlanPart& part) {
-  if (const PeerStatus* status = agent_.peers.find_status(orbital_node);
-      status != nullptr && status->uses_plan_requests) {
-    return send_plan_document(
-        agent_, orbital_node,
-        Buffer::copy_from(encode_tagged(PlanDocument{.parts = {{orbital_node, part}}})));
+  std::set<NodeId> recipients;
+  if (auto neighbors = requesting_neighbors_.extract(orbital_node))
+    recipients = std::move(neighbors.mapped());
+  const bool is_in_contact = agent_.peers.find_status(orbital_node) != nullptr;
+  if (is_in_contact) recipients.insert(orbital_node);
+  for (const NodeId recipient : recipients) {
+    send_plan_document(agent_, recipient,
+                       Buffer::copy_from(encode_tagged(PlanDocument{.parts = {{orbital_node, part}}})));
   }
+  if (is_in_contact) return;
   const auto document = std::make_shared<std::optional<Buffer>>();
   context_.loop.submit_work(
       WorkLane::kArchive,
@@ -132,9 +133,7 @@ void PlanProxy::deliver_part(NodeId orbital_node, const PlanPart& part) {
               encode_tagged(create_contacts_document(*plan, orbital_node, *part.signatures)));
       },
       [this, document, orbital_node, version = part.delta.version](const std::optional<Error>&) {
-        if (!*document) return;
-        send_plan_document(agent_, orbital_node, **document);
-        broadcaster_.start_broadcast(orbital_node, version, **document);
+        if (*document) broadcaster_.start_broadcast(orbital_node, version, **document);
       });
 }
 

@@ -29,9 +29,7 @@ class PlanProxy {
   void set_reserve(SharedPlanReserve reserve);
 
   void handle_request(NodeId orbital_node, const PlanRequest& request);
-  void offer_contacts(NodeId orbital_node, const PeerStatus& status);  // A node of 0.4.0 requests nothing.
   void forward_parts(const PlanDocument& reply);
-  void forget_peer(NodeId peer) { offered_nodes_.erase(peer); }
   void update_broadcasts() { broadcaster_.update_broadcasts(); }  // After the configuration has changed.
 
  private:
@@ -46,7 +44,7 @@ class PlanProxy {
   std::map<NodeId, PlanSummary> waiting_summaries_;
   PlanRequest forwarded_request_;  // Not yet answered. A gateway's later reply would replace an unsent one.
   std::size_t request_count_ = 0;
-  std::set<NodeId> offered_nodes_;  // In their current contact, since the reserve last changed.
+  std::map<NodeId, std::set<NodeId>> requesting_neighbors_;  // By the node whose part they will broadcast.
   PlanBroadcaster broadcaster_;
   Timer reply_timer_{context_.loop, [this] { send_next_request(); }};
 };

@@ -62,6 +62,12 @@ Manifest TransferRegistry::create_manifest(Direction direction, const Submission
     throw Error(ErrorCode::kUnavailable, "this node has reached its limit of {} pending transfers",
                 kMaximumEntryCount);
   }
+  if (direction == Direction::kPush && !context_.keys.find_payload_public_key()) {
+    throw Error(
+        ErrorCode::kUnavailable,
+        "this node does not know the archive's payload key, and sends no plaintext. It gets that key with "
+        "the fleet document in its next contact; if there is none, run `obt keygen` and `obt fleet apply`");
+  }
   return factory_.create_manifest(context_.self, direction, submission);
 }
 

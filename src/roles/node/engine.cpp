@@ -77,7 +77,10 @@ class NodeEngine final : public Engine, private ArchiveListener {
                  environment.keys, environment.loop, environment.random, environment.link_threads, problems_},
                 *store_,
                 environment.trace,
-                environment.initial_plan}),
+                environment.initial_plan,
+                /*policy=*/nullptr,
+                &CustodyListener::get_null_listener(),
+                environment.key_directory}),
         plans_(agent_.context, environment.plan_file_errors),
         disk_monitor_(agent_.context, agent_.peers, agent_.router, environment.directory_fingerprint,
                       environment.handle_old_disk),
@@ -329,6 +332,7 @@ class NodeEngine final : public Engine, private ArchiveListener {
     restore_spill();
     update_publishing();
     role_->handle_store_obstacle();
+    if (fleet_) fleet_->set_store_usable(!archive_monitor_->get_obstacle());
     read_stored_plan();
   }
   void handle_new_epoch() override { role_->handle_new_epoch(); }
@@ -366,7 +370,9 @@ class NodeEngine final : public Engine, private ArchiveListener {
 
   void start_fleet_exchange(const EngineEnvironment& environment) {
     if (environment.membership == nullptr) return;
-    fleet_.emplace(agent_, *environment.membership, environment.apply_membership);
+    fleet_.emplace(agent_, *environment.membership, environment.apply_membership,
+                   archive_monitor_ ? environment.archive->get_object_store() : nullptr);
+    if (archive_monitor_) fleet_->set_store_usable(!archive_monitor_->get_obstacle());
     agent_.peers.status_observers.add_observer(
         [this](NodeId peer, const PeerStatus&) { fleet_->handle_peer_status(peer); });
   }

@@ -44,6 +44,7 @@ struct EngineEnvironment {
   // Without them, the node takes no fleet document. See MembershipHandler.
   Membership* membership = nullptr;
   std::function<std::vector<std::string>()> apply_membership;
+  KeyDirectoryAccess key_directory;
 };
 
 inline constexpr std::size_t kMaximumProblemExampleCount = 50;

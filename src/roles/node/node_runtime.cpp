@@ -2,6 +2,7 @@
 
 #include <sodium/utils.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "archive/object_store/directory/directory_store.h"
 #include "base/config/removed_node.h"
@@ -38,6 +39,7 @@ FileDescriptor lock_data_directory(FileSystem& file_system, const ClusterConfig&
 // Adds the removed nodes to `cluster`.
 KeySet load_keys_and_removed_nodes(FileSystem& file_system, ClusterConfig& cluster, const NodeConfig& self) {
   sync_key_files(file_system, cluster, self);
+  restrict_fleet_state(cluster, self);
   const KnownNodes known_nodes(file_system, cluster, self);
   KeySet keys = load_key_set(cluster, self);
   add_known_payload_keys(file_system, cluster, self, keys);
@@ -109,8 +111,9 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
       directory_lock_(lock_data_directory(file_system_, cluster, self_)),
       cluster_(std::move(cluster)),
       credentials_(load_api_credentials(cluster_, self_)),
-      membership_(get_membership_files(cluster_, self_, file_system_, key_file_system_), cluster_, self,
-                  load_keys_and_removed_nodes(file_system_, cluster_, self_)),
+      membership_({.data = {&file_system_, self_.data_directory},
+                   .keys = {&key_file_system_, cluster_.key_directory / self_.name}},
+                  cluster_, self, load_keys_and_removed_nodes(file_system_, cluster_, self_)),
       keys_(resolve_initial_members()),
       trace_(options_.trace_path.empty() ? nullptr : std::make_unique<TraceFileWriter>(options_.trace_path)),
       link_threads_(cluster_, self, loop_, [this] {
@@ -120,7 +123,7 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
   start_time_ = loop_.get_wall_time();
   if (self_.role == Role::kArchive)
     archive_ = open_archive(cluster_.archive, self_.name, file_system_, random_);
-  const InitialPlan initial_plan = read_initial_plan(cluster_, self);
+  const InitialPlan initial_plan = read_initial_plan(cluster_, self, list_former_names(membership_));
   // A data directory of 0.3.0 has only the journal's reserve, and its disk may be full. A gateway needs its
   // catalog to free space, and an orbital node only its journal.
   if (self_.role == Role::kArchive) {
@@ -129,6 +132,7 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
     DiskReserve(file_system_, self_.data_directory / "catalog.reserve").create_from_reserve(journal_reserve);
   }
   fill_token_reserve();
+  const Path key_path = cluster_.key_directory / self_.name;
   engine_ = create_engine(
       {.cluster = cluster_,
        .self = self,
@@ -147,7 +151,8 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
        .handle_old_disk =
            [this](const BootId& boot_id) { tokens_.revoke_restored_tokens(format_hex(boot_id)); },
        .membership = &membership_,
-       .apply_membership = std::bind_front(&NodeRuntime::apply_membership, this)});
+       .apply_membership = std::bind_front(&NodeRuntime::apply_membership, this),
+       .key_directory = {&key_file_system_, key_path, access(key_path.c_str(), W_OK) != 0}});
   if (trace_) loop_.set_iteration_handler([this] { trace_->flush_events(); });
   loop_.watch_descriptor(signals_.get_descriptor(), [this] { handle_signal(); });
   link_threads_.start_threads();

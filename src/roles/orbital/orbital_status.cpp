@@ -70,6 +70,11 @@ void OrbitalRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
 }
 
 std::optional<Reason> OrbitalRole::find_path_obstacle() const {
+  if (agent_.context.link_obstacles.is_awaiting_gateway() && !agent_.peers.get_open_peers().empty()) {
+    return Reason{
+        ReasonCode::kArchiveUnreachable,
+        "waiting to hear an archive node, because this node has a new disk and a read-only key directory"};
+  }
   if (!agent_.peers.get_open_peers().empty() && !agent_.context.link_obstacles.is_inhibited())
     return ground_obstacles_.get_archive_obstacle();
   return explain_missing_contact(agent_.context, agent_.context.self, ReasonCode::kWaitingForContact);

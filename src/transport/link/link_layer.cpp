@@ -55,9 +55,9 @@ class ThreadedLinkLayer final : public LinkLayer {
 
   void send_introduction(NodeId peer, Bytes introduction) override {
     introduction.insert(introduction.begin(), kIntroductionPrefix.begin(), kIntroductionPrefix.end());
-    post_call(peer, [peer, datagram = std::move(introduction)](LinkSetRunner& runner) {
-      runner.send_datagram(peer, datagram);
-    });
+    post_call(peer, [=](LinkSetRunner& runner) { runner.send_introduction(peer, introduction); });
+    calls_.front().add_callback(
+        [=, this] { runners_.front().get_link_set().tunnel_introduction(peer, introduction); });
   }
 
   void set_inhibited(bool is_inhibited) override { engine_.is_inhibited = is_inhibited; }

@@ -157,7 +157,7 @@ class LinkLayer : public ContactControl {
   virtual void send_neighbor_message(std::vector<NodeId> hops, Buffer message) = 0;
   virtual void set_crosslink_plan(std::span<const Crosslink> crosslinks) = 0;
   virtual void set_pass_demand(const PassDemand& demand) = 0;
-  // One datagram, without encryption, to a node of the cluster. It needs no contact.
+  // One datagram, without encryption, to a node of the cluster. It needs no contact, and may arrive twice.
   virtual void send_introduction(NodeId peer, Bytes introduction) = 0;
   // Takes effect at once: no further datagram is sent on a space link. The node still receives.
   virtual void set_inhibited(bool is_inhibited) = 0;

@@ -32,6 +32,9 @@ class LinkSet : public ContactControl {
   // `batch` holds datagrams of datagram_size bytes; the last may be shorter.
   virtual void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) = 0;
   virtual void set_windows(SharedWindows windows) = 0;
+  // Sends `datagram` inside the link's protocol, if that is tcp or plain-ltp. The peer's client gets it in
+  // handle_introduction(). Only the first link thread is called.
+  virtual void tunnel_introduction(NodeId /*peer*/, ByteView /*datagram*/) {}
 };
 
 std::unique_ptr<LinkSet> create_link_set(const LinkSetEnvironment& environment, LinkSetClient& client);

@@ -22,7 +22,8 @@ Problem describe_mismatch(const ClusterConfig& cluster, NodeId self, NodeId peer
             "Give both nodes the same cluster.toml, and restart the one whose file changed."};
   }
   return {peer_name, peer, fmt::format("the keys of {} do not match those of {}", peer_name, self_name),
-          "Run `obt fleet apply`. If that is not enough, copy both nodes' key directories from the same "
+          "Run `obt fleet apply`, with --restore-key NAME if that node has lost its fleet_state. If that is "
+          "not enough, copy both nodes' key directories from the same "
           "output of `obt keygen`, and send them SIGHUP."};
 }
 

@@ -101,6 +101,8 @@ TEST_F(FleetDocumentTest, OutdatedKeyDirectoryReinstatesNoReplacedKey) {
   edit.payload_key.reset();
 
   key_seeds[kStation] = 9;
+  EXPECT_THAT([&] { revise_document(); }, ThrowsMessage<Error>(HasSubstr("--replace-key gs")));
+  edit.replaced_nodes = {kStation};
   revise_document();
   key_seeds[kStation] = 0;
   EXPECT_THAT([&] { revise_document(); }, is_outdated);
@@ -157,6 +159,33 @@ TEST_F(FleetDocumentTest, RemovedNodeReturnsOnlyWithANewKeyOrOnRequest) {
   EXPECT_THAT(get_member(kStation).details.retired_keys, IsEmpty());
 }
 
+TEST_F(FleetDocumentTest, MemberKeepsItsKeyIfTheKeyDirectoryLacksIt) {
+  edit.read_issued_keys = [](const NodeConfig&) { return IssuedKeys(); };
+  EXPECT_THAT(revise_document().changed_names, IsEmpty());
+  cluster.nodes.push_back({"new", 9, Role::kStation});
+  EXPECT_THAT([&] { revise_document(); }, ThrowsMessage<Error>(HasSubstr("obt keygen")));
+}
+
+TEST_F(FleetDocumentTest, RotationByFilesReinstatesNoRetiredKey) {
+  stage_station_key();
+  revise_document();
+  report_keys(kStation, {new_key, old_key});
+  revise_document();
+  const KeyPair file_key(KeySeed{3});
+  edit.read_issued_keys = [&](const NodeConfig& node) {
+    return node.id == kStation ? IssuedKeys{{file_key, get_issued_key(kStation)}} : IssuedKeys();
+  };
+  revise_document();
+  EXPECT_THAT(get_member(kStation).identity.keys, ElementsAre(file_key.get_public_key()));
+}
+
+TEST_F(FleetDocumentTest, OnlyLinkOfASatelliteChangesItsTransportOnlyByForce) {
+  cluster.links = {{kSatellite, kStation, "", LinkProtocol::kPlainLtp}};
+  EXPECT_THAT([&] { revise_document(); }, ThrowsMessage<Error>(HasSubstr("every link of sat")));
+  edit.ignores_lagging_nodes = true;
+  EXPECT_THAT(revise_document().changed_names, ElementsAre("sat"));
+}
+
 TEST_F(FleetDocumentTest, RoleCannotChange) {
   cluster.nodes[1].role = Role::kArchive;
   EXPECT_THAT([&] { revise_document(); }, ThrowsMessage<Error>(HasSubstr("a new id")));
@@ -186,8 +215,6 @@ TEST_F(FleetDocumentTest, ProposalNeedsTheMembersOwnSignature) {
 
 TEST_F(FleetDocumentTest, ActivationWaitsForANodeThatCouldNotCatchUp) {
   stage_station_key();
-  edit.reports[kSatellite].fleet_version.reset();
-  EXPECT_THAT(revise_document().lagging_names, ElementsAre("sat"));
   edit.reports[kSatellite].fleet_version = 1 << kFleetVersionTagBits;
   cluster.crosslink_plan = "crosslinks.csv";
   EXPECT_THAT(revise_document().lagging_names, ElementsAre("sat"));

@@ -183,9 +183,8 @@ TEST_F(PayloadSecretTest, PullsOfOneFileShareASecretThatOnlyTheirOwnNodeUnwraps)
   const Manifest other_request{.id = {2, 2}, .orbital_node = kOtherSatellite};
   const NodeKeyRing other_satellite(create_keys_without_secret(kOtherSatellite));
   const NodeKeyRing other_gateway(create_seeded_key_set(kGateway + 1, 1));
-  const PayloadEncryption first = wrap_pull_secret(manifest, content, {}, kGateway, gateway).value();
-  const PayloadEncryption second =
-      wrap_pull_secret(other_request, content, {}, kGateway + 1, other_gateway).value();
+  const PayloadEncryption first = wrap_pull_secret(manifest, content, {}, kGateway, gateway);
+  const PayloadEncryption second = wrap_pull_secret(other_request, content, {}, kGateway + 1, other_gateway);
   const std::optional<PayloadSecret> secret = derive_pull_secret(content, first, gateway);
   ASSERT_TRUE(secret);
   EXPECT_EQ(unwrap_pull_secret(manifest, content, first, satellite), secret);
@@ -199,12 +198,12 @@ TEST_F(PayloadSecretTest, PullsOfOneFileShareASecretThatOnlyTheirOwnNodeUnwraps)
 
 TEST_F(PayloadSecretTest, PullKeepsItsPayloadKeyUnlessTheGatewayLacksIt) {
   const Content content = *manifest.content;
-  const PayloadEncryption first = wrap_pull_secret(manifest, content, {}, kGateway, gateway).value();
+  const PayloadEncryption first = wrap_pull_secret(manifest, content, {}, kGateway, gateway);
   gateway.replace_keys(create_seeded_key_set(kGateway, 1, /*rotation_step=*/3));
-  EXPECT_EQ(wrap_pull_secret(manifest, content, first, kGateway, gateway)->key_id, first.key_id);
-  EXPECT_NE(wrap_pull_secret(manifest, content, {}, kGateway, gateway)->key_id, first.key_id);
+  EXPECT_EQ(wrap_pull_secret(manifest, content, first, kGateway, gateway).key_id, first.key_id);
+  EXPECT_NE(wrap_pull_secret(manifest, content, {}, kGateway, gateway).key_id, first.key_id);
   gateway.replace_keys(create_seeded_key_set(kGateway, /*seed=*/2));
-  const PayloadEncryption replacement = wrap_pull_secret(manifest, content, first, kGateway, gateway).value();
+  const PayloadEncryption replacement = wrap_pull_secret(manifest, content, first, kGateway, gateway);
   EXPECT_NE(compute_payload_tag(content, &replacement), compute_payload_tag(content, &first));
 }
 

@@ -37,6 +37,20 @@ TEST(PlanFileTest, ReadsSpreadsheetVariantsLikeTheCleanFile) {
   for (const std::string& text : variants) EXPECT_EQ(normalize_plan(text), kHeader + kRow) << text;
 }
 
+TEST(PlanFileTest, InitialPlanSkipsOnlyTheRowsOfUnknownNodes) {
+  const TemporaryTextFile contacts(kHeader + "gone,gs" + kTimes + "1,1\nformer,gs" + kTimes + "1,1\n");
+  const TemporaryTextFile crosslinks("node,peer,start,end,mbps\nsat,gone" + kTimes + "1\nformer,other" +
+                                     kTimes + "1\n");
+  ClusterConfig cluster = kCluster;
+  cluster.plan = contacts.get_path();
+  cluster.crosslink_plan = crosslinks.get_path();
+  const InitialPlan initial = read_initial_plan(cluster, 2, {{"former", 2}});
+  EXPECT_EQ(initial.plan->get_contacts().size(), 1);
+  EXPECT_EQ(initial.plan->get_relay_plan().crosslinks.size(), 1);
+  EXPECT_THAT(initial.errors.contacts, HasSubstr("'gone'"));
+  EXPECT_THAT(initial.errors.crosslinks, HasSubstr("'gone'"));
+}
+
 TEST(PlanFileTest, ReportsLineAndCause) {
   const std::map<std::string, std::string> cases = {
       {"x,gs" + kTimes + "1,1", ":2: column node: the cluster file has no node named 'x'"},

@@ -20,27 +20,39 @@ class MembershipTest : public testing::Test {
   static constexpr NodeId kGateway = 4;
 
   Membership open_membership(NodeId node) {
-    return {{disk, fmt::format("/document-{}", node), disk, fmt::format("/state-{}", node)},
-            file_cluster,
-            node,
-            create_seeded_key_set(node)};
+    const MembershipCopies copies{{&disk, fmt::format("/data-{}", node)},
+                                  {&disk, fmt::format("/keys-{}", node)}};
+    for (const Path& directory : {copies.data.directory, copies.keys.directory})
+      disk.create_directory(directory);
+    return {copies, file_cluster, node, create_seeded_key_set(node)};
   }
 
   SharedFleetDocument apply_cluster() {
-    const FleetEdit edit{cluster,
-                         [this](const NodeConfig& node) {
-                           return IssuedKeys{create_seeded_key_set(node.id, key_seeds[node.id]).own_keys};
-                         },
-                         payload_key};
+    FleetEdit edit{cluster,
+                   [this](const NodeConfig& node) {
+                     return IssuedKeys{create_seeded_key_set(node.id, key_seeds[node.id]).own_keys};
+                   },
+                   payload_key};
+    edit.replaced_nodes = {kStation, kGateway};
+    edit.requests_new_keys = requests_new_keys;
     document = revise_fleet_document(document, edit, fleet_key).document;
     return std::make_shared<FleetDocument>(document);
   }
 
   void store_document(Membership& membership, const SharedFleetDocument& new_document) {
     membership.set_document(new_document, random);
-    membership.prepare_document_write()();
-    if (const auto write_state = membership.prepare_state_write()) write_state();
-    membership.handle_state_write();
+    synchronize_copies(membership);
+  }
+
+  void synchronize_copies(Membership& membership) {
+    if (const auto job = membership.prepare_synchronization())
+      membership.finish_synchronization(job(), random);
+  }
+
+  // The key directory is then as release 0.5.0 left it.
+  void remove_documents() {
+    disk.remove_path("/data-1");
+    disk.remove_path("/keys-1/fleet_document");
   }
 
   Introduction introduce_node(NodeId node, const SharedFleetDocument& known_document) {
@@ -65,6 +77,7 @@ class MembershipTest : public testing::Test {
   ClusterConfig cluster = file_cluster;
   std::map<NodeId, std::uint64_t> key_seeds;
   std::optional<PublicKey> payload_key;
+  bool requests_new_keys = false;
   KeyPair fleet_key{KeySeed{1}};
   FleetDocument document;
   SimulatedFileSystem disk{1};
@@ -91,7 +104,7 @@ TEST_F(MembershipTest, FirstDocumentNeedsTheEndorsementOfAGatewayInTheNodesOwnFi
 TEST_F(MembershipTest, EndorsedFleetKeyIsTheOnlyOneAlsoAfterADiskLoss) {
   Membership membership = open_membership(kSatellite);
   store_document(membership, apply_cluster());
-  disk.remove_path("/document-1");
+  remove_documents();
   fleet_key = KeyPair(KeySeed{2});
   document = {};
   EXPECT_THROW(open_membership(kSatellite).set_document(apply_cluster(), random), Error);
@@ -120,7 +133,7 @@ TEST_F(MembershipTest, RevokedKeysStayRevokedAfterTheDataDirectoryIsLost) {
   key_seeds[kStation] = 9;
   const SharedFleetDocument new_document = apply_cluster();
   store_document(membership, new_document);
-  disk.remove_path("/document-1");
+  remove_documents();
 
   Membership wiped = open_membership(kSatellite);
   for (const NodeId station : {kStation, kOtherStation}) {
@@ -141,7 +154,7 @@ TEST_F(MembershipTest, PayloadKeyStaysAfterADiskLossAndAReplay) {
   const SharedFleetDocument document_with_former_key = apply_cluster();
   payload_key = KeyPair(KeySeed{3}).get_public_key();
   store_document(membership, apply_cluster());
-  disk.remove_path("/document-1");
+  remove_documents();
 
   Membership wiped = open_membership(kSatellite);
   EXPECT_EQ(list_keys(wiped, kSatellite, kPayloadKeyOwner), std::vector{*payload_key});
@@ -164,8 +177,95 @@ TEST_F(MembershipTest, DamagedDocumentIsIgnored) {
   Membership membership = open_membership(kStation);
   store_document(membership, apply_cluster());
   EXPECT_EQ(open_membership(kStation).get_version(), document.header.version);
-  disk.flip_bit("/document-2", 300);
+  disk.flip_bit("/data-2/fleet_document", 300);
+  EXPECT_EQ(open_membership(kStation).get_version(), document.header.version);
+  disk.flip_bit("/keys-2/fleet_document", 300);
   EXPECT_EQ(open_membership(kStation).get_version(), 0);
+}
+
+TEST_F(MembershipTest, GeneratedKeySurvivesAnyFaultOfOneCopy) {
+  requests_new_keys = true;
+  Membership membership = open_membership(kSatellite);
+  store_document(membership, apply_cluster());
+  const PublicKey key = membership.find_key_proposal().value().key;
+  const auto expect_key = [&](Membership& restarted) {
+    for (int count = 0; count < 2; ++count) synchronize_copies(restarted);
+    EXPECT_EQ(restarted.find_key_proposal().value().key, key);
+    EXPECT_EQ(restarted.get_version(), document.header.version);
+    EXPECT_FALSE(restarted.prepare_synchronization());
+  };
+  for (const Path directory : {"/keys-1", "/data-1"}) {
+    disk.flip_bit(directory / "fleet_state", 100);
+    Membership damaged = open_membership(kSatellite);
+    expect_key(damaged);
+    disk.remove_path(directory);
+    Membership wiped = open_membership(kSatellite);
+    expect_key(wiped);
+  }
+
+  KeySet foreign_keys = create_seeded_key_set(kSatellite);
+  foreign_keys.fleet_key = KeyPair(KeySeed{2}).get_public_key();
+  membership.set_file_keys(foreign_keys);
+  synchronize_copies(membership);
+  foreign_keys.fleet_key = fleet_key.get_public_key();
+  membership.set_file_keys(foreign_keys);
+  expect_key(membership);
+}
+
+TEST_F(MembershipTest, UnreadableFilesAreAwaitedAndNeverReplaced) {
+  requests_new_keys = true;
+  Membership membership = open_membership(kSatellite);
+  store_document(membership, apply_cluster());
+  disk.remove_path("/data-1");
+  disk.create_directory("/data-1");
+  // A directory in a file's place cannot be read, and is no damaged file.
+  disk.remove_path("/keys-1/fleet_document");
+  disk.rename_path("/keys-1/fleet_state", "/state", RenameMode::kReplace);
+  disk.create_directory("/keys-1/fleet_state");
+  Membership restarted({{&disk, "/data-1"}, {&disk, "/keys-1"}}, file_cluster, kSatellite,
+                       create_seeded_key_set(kSatellite));
+  disk.remove_path("/keys-1/fleet_state");
+  disk.rename_path("/state", "/keys-1/fleet_state", RenameMode::kReplace);
+  EXPECT_THAT(list_keys(restarted, kSatellite, kStation), IsEmpty());
+  store_document(restarted, membership.get_document());
+  synchronize_copies(restarted);
+  EXPECT_EQ(open_membership(kSatellite).find_key_proposal().value().key,
+            membership.find_key_proposal().value().key);
+}
+
+TEST_F(MembershipTest, FragmentsChangeLinksOnlyWithTheFleetKeysSignatureAndNeverBack) {
+  Membership satellite = open_membership(kSatellite);
+  satellite.set_document(apply_cluster(), random);
+  const auto create_fragments = [&](const std::string& address) {
+    cluster.links = {{kSatellite, kStation, address}};
+    Membership station = open_membership(kStation);
+    station.set_document(apply_cluster(), random);
+    return station.list_fragments(kSatellite, 0);
+  };
+  const auto receive_fragments = [&](const std::vector<Introduction>& fragments) {
+    for (const Introduction& fragment : fragments) {
+      EXPECT_LT(encode_tagged(fragment).size(), 450);
+      try {
+        satellite.add_introduction(fragment);
+      } catch (const Error& error) {
+        EXPECT_EQ(error.get_code(), ErrorCode::kMalformedData);
+      }
+    }
+    return update_members(file_cluster, satellite, kSatellite).cluster.get_peer_address(kSatellite, kStation);
+  };
+  const std::string address = std::string(250, 'm') + ":2";
+  const std::vector<Introduction> earlier = create_fragments("modem:1");
+  const std::vector<Introduction> later = create_fragments(address);
+  ASSERT_GT(later.size(), 1);
+  for (std::size_t index = 0; index < later.size(); ++index) {
+    for (std::size_t offset = 0; offset < later[index].fragment->data.size(); ++offset) {
+      std::vector<Introduction> altered = later;
+      altered[index].fragment->data[offset] ^= 1;
+      ASSERT_EQ(receive_fragments(altered), "b:1");
+    }
+  }
+  EXPECT_EQ(receive_fragments(later), address);
+  EXPECT_EQ(receive_fragments(earlier), address);
 }
 
 TEST_F(MembershipTest, RunningGatewayDefersTheReplacementOfAnOrbitalNode) {
@@ -184,6 +284,17 @@ TEST_F(MembershipTest, RunningGatewayDefersTheReplacementOfAnOrbitalNode) {
   EXPECT_EQ(restarted.get_node(kSatellite).name, "sat@1");
   EXPECT_THAT(membership.resolve_keys(restarted).list_retired_keys(kSatellite), Not(IsEmpty()));
   EXPECT_EQ(update_members(file_cluster, membership, kStation).cluster.get_node("sat").id, 5);
+}
+
+TEST_F(MembershipTest, RunningNodeLearnsOfARemovedMemberThatItHasNeverKnown) {
+  cluster.nodes.push_back({"sat-2", 5, Role::kOrbital, "e:1", "e:2"});
+  apply_cluster();
+  remove_node(5);
+  Membership membership = open_membership(kGateway);
+  membership.set_document(apply_cluster(), random);
+  const MemberUpdate update = update_members(file_cluster, membership, kGateway);
+  EXPECT_THAT(update.deferred_changes, IsEmpty());
+  EXPECT_EQ(update.cluster.get_node(5).name, "sat-2@5");
 }
 
 TEST_F(MembershipTest, RunningNodeKeepsTheTransportOfEachPeer) {

@@ -92,8 +92,10 @@ Finding check_keys(const ClusterConfig& cluster, const NodeConfig& node, const N
             "Run the check on the node's machine, as the node's user."};
   }
   PosixFileSystem file_system;
-  const Membership membership(get_membership_files(cluster, node, file_system, file_system), cluster, node.id,
-                              load_key_set(cluster, node));
+  const Membership membership(
+      {.data = {&file_system, node.data_directory}, .keys = {&file_system, secret_path.parent_path()}},
+      cluster, node.id, load_key_set(cluster, node));
+  if (const std::optional<Error>& error = membership.get_copies().keys.error) throw Error(*error);
   const ClusterConfig members = resolve_members(cluster, membership, node.id);
   const KeySet keys = membership.resolve_keys(members);
   load_api_token(cluster, node);

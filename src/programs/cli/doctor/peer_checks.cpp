@@ -75,8 +75,9 @@ std::optional<Finding> check_encryption(const NodeReplies& replies) {
   if (names.empty())
     return Finding{"encryption", kOk, "every orbital node that has reported encrypts its payloads"};
   return Finding{"encryption", kWarning,
-                 fmt::format("stations can read the payloads of {}", fmt::join(names, ", ")),
-                 "Upgrade these nodes. Then run obt keygen where all keys are, and distribute the keys."};
+                 fmt::format("{} cannot push without the payload key", fmt::join(names, ", ")),
+                 "Run obt keygen where all keys are, reload the archive nodes with their new key files, and "
+                 "run obt fleet apply."};
 }
 
 std::vector<Finding> list_problem_findings(const NodeReplies& replies) {

@@ -47,8 +47,8 @@ void SimulatedNode::start_process() {
   if (!initial_cluster_ && !context_.settings.fleet_changes.empty()) initial_cluster_ = context_.cluster;
   const ClusterConfig& cluster = initial_cluster_ ? *initial_cluster_ : context_.cluster;
   membership_.emplace(
-      MembershipFiles{file_system_, config_.data_directory / "fleet_document", key_disk_, "/fleet_state"},
-      cluster, config_.id, create_file_keys());
+      MembershipCopies{.data = {&file_system_, config_.data_directory}, .keys = {&key_disk_, "/"}}, cluster,
+      config_.id, create_file_keys());
   if (initial_cluster_) *initial_cluster_ = resolve_members(cluster, *membership_, config_.id);
   keys_.replace_keys(membership_->resolve_keys(cluster));
   link_threads_.emplace(LinkDevices{cluster, *loop_, *this, this}, config_.id, *loop_);
@@ -76,7 +76,8 @@ void SimulatedNode::start_process() {
                return !filter_served_fragment_ || filter_served_fragment_(fragment);
              },
          .membership = &*membership_,
-         .apply_membership = std::bind_front(&SimulatedNode::apply_membership, this)});
+         .apply_membership = std::bind_front(&SimulatedNode::apply_membership, this),
+         .key_directory = {&key_disk_, "/"}});
   } catch (const Error&) {
     stop_process();
     throw;

@@ -35,8 +35,7 @@ void ReplyTable::renew_reply(CustodyEntry& entry) {
     Manifest& reply = replies_.edit(entry);
     if (reply.content && reply.encryption) {
       reply.encryption =
-          wrap_pull_secret(reply, *reply.content, *reply.encryption, context_.self, context_.keys)
-              .value_or(*reply.encryption);
+          wrap_pull_secret(reply, *reply.content, *reply.encryption, context_.self, context_.keys);
     }
     sign_manifest(reply, context_.self, context_.keys);
   } else {

@@ -210,8 +210,6 @@ void ShardServer::sign_reply(CustodyEntry& entry, const Ticket& ticket, const st
   } else if (content) {
     reply.content = content;
     reply.content->segment_bytes = kPullSegmentBytes;
-    // A node of release 0.4.0 overrides this with its signed request, which loses only what stations have
-    // prefetched. No report decides it, because a report can predate the node's upgrade.
     reply.encryption = wrap_pull_secret(reply, *reply.content, {}, context_.self, context_.keys);
   }
   reply.outcome.state = reply.content || lookup_state == LookupState::kPending ? TransferState::kActive
@@ -225,8 +223,7 @@ void ShardServer::sign_reply(CustodyEntry& entry, const Ticket& ticket, const st
 std::optional<PayloadEncryption> ShardServer::describe_encryption(const CustodyEntry& entry) const {
   const PayloadEncryption* current = entry.find_encryption();
   if (current == nullptr) return std::nullopt;
-  return wrap_pull_secret(*entry.manifest, *entry.find_content(), *current, context_.self, context_.keys)
-      .value_or(*current);
+  return wrap_pull_secret(*entry.manifest, *entry.find_content(), *current, context_.self, context_.keys);
 }
 
 bool ShardServer::lacks_payload_key(const CustodyEntry& entry) const {

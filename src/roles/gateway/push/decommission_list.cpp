@@ -90,7 +90,7 @@ void DecommissionList::store_notices() {
 bool DecommissionList::is_decommissioned(NodeId node) const {
   const NodeConfig* config = context_.cluster.find_node(node);
   return config != nullptr &&
-         (is_removed_node(*config) ||
+         ((is_removed_node(*config) && !config->has_outdated_name) ||
           (get_service(node).state == ServiceState::kDecommissioned && !peers_.is_open(node)));
 }
 

@@ -80,6 +80,10 @@ class PublicationDriver final : private PublisherClient {
   }
   bool is_sequence_used(const std::string& node_name, const std::string& stream,
                         std::uint64_t sequence) const override;
+  bool is_recovered(const TransferId& id) const override {
+    return catalog_.has_final_status(id) && catalog_.find_status(id)->state == TransferState::kRecovered;
+  }
+  std::uint64_t get_fleet_version() const override { return context_.fleet_version; }
   bool is_owner(NodeId orbital_node) const override {
     return peers_.select_gateway(orbital_node) == context_.self;
   }

@@ -2,11 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/publication/stored_fleet.h"
+#include "roles/node/fleet/member_resolution.h"
+
 namespace obt {
 namespace {
 
 constexpr ProblemKind kFleetNotStored{"fleet_not_stored"};
 constexpr ProblemKind kRestartRequired{"restart_required"};
+constexpr ProblemKind kNodeTooOld{"node_too_old"};
+constexpr ProblemKind kClusterFileOutdated{"cluster_file_outdated", Severity::kWarning};
 constexpr Duration kFleetRequestTimeout = 3s;
 constexpr Duration kFleetStoreRetryInterval = 2s;
 // A page delays the custody signals behind it.
@@ -14,6 +19,7 @@ constexpr std::size_t kSpacePageBytes = 16 * kKibibyte;
 constexpr std::size_t kGroundPageBytes = 128 * kKibibyte;
 constexpr Duration kMinimumIntroductionInterval = 200ms;
 constexpr Duration kPeerSearchInterval = 1s;
+constexpr std::size_t kMaximumIntroducedIdentityBytes = 300;  // A larger one may exceed the MTU.
 constexpr std::size_t kSearchedPeerCount = 16;
 constexpr std::size_t kMaximumSimultaneousContacts = 1024;
 
@@ -27,8 +33,11 @@ std::vector<NodeId> select_next_nodes(const std::vector<NodeId>& nodes, std::siz
 }  // namespace
 
 FleetDistributor::FleetDistributor(CustodyAgent& agent, Membership& membership,
-                                   MembershipHandler apply_membership)
-    : agent_(agent), membership_(membership), apply_membership_(std::move(apply_membership)) {
+                                   MembershipHandler apply_membership, std::shared_ptr<ObjectStore> store)
+    : agent_(agent),
+      membership_(membership),
+      apply_membership_(std::move(apply_membership)),
+      store_(std::move(store)) {
   agent.introductions = this;
   agent.router.add_handler<FleetRequest>(std::bind_front(&FleetDistributor::handle_request, this));
   agent.router.add_handler<FleetReply>(std::bind_front(&FleetDistributor::handle_reply, this));
@@ -40,11 +49,25 @@ FleetDistributor::FleetDistributor(CustodyAgent& agent, Membership& membership,
 
 void FleetDistributor::handle_cluster_change() {
   context_.fleet_version = membership_.get_version();
-  const std::optional<KeyProposal> proposal = membership_.find_key_proposal();
-  context_.key_proposal = proposal ? encode_tagged(*proposal) : Bytes();
+  update_key_proposal();
   if (request_.base_version > get_base_version()) restart_download(get_base_version());
-  if (context_.fleet_version > 0) store_timer_.arm_after(0s);
+  if (membership_.prepare_synchronization()) store_timer_.arm_after(0s);
   if (context_.fleet_version > 0 || membership_.has_lost_document()) search_timer_.arm_after(0s);
+  report_unapplied_settings();
+  for (const auto& [peer, name] : std::map(old_peers_)) {
+    if (!can_introduce(peer)) report_release(peer, /*is_too_old=*/false);
+  }
+}
+
+void FleetDistributor::report_unapplied_settings() {
+  const std::vector<std::string> settings =
+      list_unapplied_settings(context_.cluster.get_node(context_.self), membership_);
+  if (settings.empty()) return context_.problems.clear_problem(kClusterFileOutdated);
+  context_.problems.report_problem(
+      kClusterFileOutdated,
+      {.message = fmt::format("the fleet document gives this node {}, which its cluster file lacks",
+                              fmt::join(settings, ", ")),
+       .remedy = "Restart the node with the current cluster file."});
 }
 
 void FleetDistributor::load_document(SharedFleetDocument document, EventLoop::Completion completion) {
@@ -78,7 +101,24 @@ bool FleetDistributor::can_update_document(NodeId peer) const {
          status->fleet_version >= membership_.get_version() && !context_.is_orbital(peer);
 }
 
+void FleetDistributor::report_release(NodeId peer, bool is_too_old) {
+  if (!is_too_old) {
+    if (const auto entry = old_peers_.extract(peer))
+      context_.problems.clear_problem(kNodeTooOld, entry.mapped());
+    return;
+  }
+  const std::string& name = old_peers_.try_emplace(peer, context_.get_name(peer)).first->second;
+  context_.problems.report_problem(
+      kNodeTooOld,
+      {name, peer,
+       fmt::format("{} runs a release before 0.5.0, which gets no plans and carries no encrypted payloads",
+                   name),
+       fmt::format("Upgrade obt on {}.", name)});
+}
+
 void FleetDistributor::handle_peer_status(NodeId peer) {
+  if (const PeerStatus* status = agent_.peers.find_status(peer))
+    report_release(peer, !status->uses_plan_requests);
   if (can_update_document(peer) && (!request_timer_.is_armed() || !can_update_document(source_)))
     send_request();
 }
@@ -163,9 +203,9 @@ void FleetDistributor::adopt_document(SharedFleetDocument document) {
   spdlog::info("event=fleet_adopted version={} member_count={}",
                get_fleet_version_number(membership_.get_version()),
                membership_.get_document()->members.size());
-  stored_version_ = 0;
   restart_download(get_base_version());
   apply_changes();
+  if (is_store_usable_) store_job_.schedule_attempt();
   agent_.signals.broadcast_status();
   send_request();  // A peer may have a still later version.
 }
@@ -180,52 +220,77 @@ void FleetDistributor::apply_changes() {
        .remedy = "Restart the node."});
 }
 
+void FleetDistributor::set_store_usable(bool is_usable) {
+  if (!std::exchange(is_store_usable_, is_usable) && is_usable) store_job_.schedule_attempt();
+}
+
+JobAttempt FleetDistributor::prepare_store_synchronization() {
+  if (!is_store_usable_) return {};
+  const auto later = std::make_shared<std::optional<FleetDocument>>();
+  return {[later, store = store_, document = membership_.get_document()] {
+            *later = synchronize_fleet_document(*store, *document);
+          },
+          [this, later] {
+            if (!*later || (*later)->header.version <= membership_.get_version()) return;
+            try {
+              adopt_document(std::make_shared<FleetDocument>(std::move(**later)));
+            } catch (const Error& error) {
+              spdlog::warn("ignoring the store's fleet document: {}", error.what());
+            }
+          }};
+}
+
 void FleetDistributor::store_files() {
-  if (is_storing_ || membership_.get_version() == 0) return;
+  if (is_storing_) return;
+  const std::function<MembershipCopies()> synchronize_copies = membership_.prepare_synchronization();
+  if (!synchronize_copies) return finish_storing();
   is_storing_ = true;
-  const auto state_error = std::make_shared<std::optional<Error>>();
-  const std::function<void()> write_state = membership_.prepare_state_write();
+  const auto copies = std::make_shared<MembershipCopies>();
   context_.loop.submit_work(
-      WorkLane::kArchive,
-      [state_error, write_state,
-       write_document = stored_version_ != membership_.get_version() ? membership_.prepare_document_write()
-                                                                     : std::function<void()>()] {
-        try {
-          if (write_state) write_state();
-        } catch (const Error& error) {
-          *state_error = error;
-        }
-        if (write_document) write_document();
-      },
-      [this, state_error, has_state = write_state != nullptr,
-       version = membership_.get_version()](const std::optional<Error>& error) {
+      WorkLane::kArchive, [copies, synchronize_copies] { *copies = synchronize_copies(); },
+      [this, copies, document = membership_.get_document()](const std::optional<Error>& error) {
+        OBT_CHECK(!error);
         is_storing_ = false;
-        if (!error) stored_version_ = version;
-        if (has_state && !*state_error) {
-          membership_.handle_state_write();
-          handle_cluster_change();
+        const bool has_failed = copies->data.error || copies->keys.error;
+        const bool has_new_document = document != membership_.get_document();
+        if (membership_.finish_synchronization(std::move(*copies), context_.random)) {
+          restart_download(get_base_version());
+          apply_changes();
         }
-        if (version != membership_.get_version()) return store_files();
-        finish_storing(error, *state_error);
+        update_key_proposal();
+        if (!has_failed || has_new_document) return store_files();
+        finish_storing();
+        store_timer_.arm_after(kFleetStoreRetryInterval);
       });
 }
 
-// A read-only key directory is a problem only once the node is to rotate its key.
-void FleetDistributor::finish_storing(const std::optional<Error>& document_error,
-                                      const std::optional<Error>& state_error) {
+// A read-only key directory is no problem while its files suffice for a new data directory.
+void FleetDistributor::finish_storing() {
+  const MembershipCopies& copies = membership_.get_copies();
   for (const EventLoop::Completion& completion : std::exchange(load_completions_, {}))
-    completion(document_error);
-  if (state_error && !membership_.has_unstored_key())
-    spdlog::warn("a new data directory would trust revoked keys until it has the fleet document: {}",
-                 state_error->what());
-  if (!document_error && !(state_error && membership_.has_unstored_key()))
-    return context_.problems.clear_problem(kFleetNotStored);
-  context_.problems.report_problem(
-      kFleetNotStored, {.message = fmt::format("the node cannot store {}: {}",
-                                               document_error ? "the fleet document" : "its new key",
-                                               (document_error ? document_error : state_error)->what()),
-                        .remedy = "Make that directory writable for the node."});
-  store_timer_.arm_after(kFleetStoreRetryInterval);
+    completion(copies.data.error);
+  if (copies.data.error) {
+    context_.problems.report_problem(
+        kFleetNotStored,
+        {.message = fmt::format("the node cannot keep the fleet document in its data directory: {}",
+                                copies.data.error->what()),
+         .remedy = "Make that directory and its files readable and writable for the node."});
+  } else if (copies.keys.error && membership_.is_key_directory_outdated()) {
+    context_.problems.report_problem(
+        kFleetNotStored,
+        {.message =
+             fmt::format("the node cannot keep the fleet's keys and revocations in its key directory, so "
+                         "it cannot rotate, and would lose them with its data directory: {}",
+                         copies.keys.error->what()),
+         .remedy = "Make that directory and its files readable and writable for the node."});
+  } else {
+    context_.problems.clear_problem(kFleetNotStored);
+  }
+}
+
+void FleetDistributor::update_key_proposal() {
+  const std::optional<KeyProposal> proposal = membership_.find_key_proposal();
+  context_.key_proposal = proposal ? encode_tagged(*proposal) : Bytes();
 }
 
 void FleetDistributor::handle_introduction(ByteView bytes) {
@@ -249,17 +314,34 @@ bool FleetDistributor::has_crosslinks() const {
 
 bool FleetDistributor::can_introduce(NodeId peer) const {
   const NodeConfig* node = context_.cluster.find_node(peer);
-  return node != nullptr && !node->is_removed && peer != context_.self &&
-         context_.cluster.get_link_protocol(context_.self, peer) != LinkProtocol::kPlainLtp;
+  return node != nullptr && !node->is_removed && peer != context_.self;
 }
 
-// The peer may also lack the last change of its own keys.
+// The peer may also lack the last change of its own keys, links or settings.
 void FleetDistributor::send_introductions(NodeId peer) {
   if (!can_introduce(peer)) return;
-  const auto [time, is_first] = introduction_times_.try_emplace(peer, context_.get_time());
-  if (!is_first && context_.get_time() < time->second + kMinimumIntroductionInterval) return;
-  time->second = context_.get_time();
-  for (const Introduction& introduction : membership_.list_introductions({context_.self, peer}))
+  const auto [entry, is_first] = introduced_peers_.try_emplace(peer);
+  auto& [time, fragment_index] = entry->second;
+  if (!is_first && context_.get_time() < time + kMinimumIntroductionInterval) return;
+  time = context_.get_time();
+  std::vector<NodeId> members{context_.self, peer};
+  // A node that may not transmit learns its plan from beacons, and needs the key that has signed it.
+  if (context_.is_orbital(peer) && context_.cluster.get_node(peer).transmit == TransmitPolicy::kPlanned)
+    std::ranges::copy(context_.cluster.list_nodes(Role::kArchive), std::back_inserter(members));
+  std::vector<Introduction> introductions = membership_.list_introductions(members);
+  for (const NodeId id : members) {
+    const FleetMember* member = membership_.get_document()->find_member(id);
+    // An orbital node's details have both directions of its links with the ground.
+    const bool may_have_link =
+        (id == peer || id == context_.self) &&
+        (context_.is_orbital(context_.self) ? context_.is_orbital(peer)
+                                            : id == peer || !context_.is_orbital(peer));
+    if (member != nullptr &&
+        (may_have_link || member->encoded.identity.size() > kMaximumIntroducedIdentityBytes))
+      std::ranges::copy(membership_.list_fragments(id, fragment_index), std::back_inserter(introductions));
+  }
+  fragment_index += kSelectedFragmentCount;
+  for (const Introduction& introduction : introductions)
     agent_.link->send_introduction(peer, encode_tagged(introduction));
 }
 

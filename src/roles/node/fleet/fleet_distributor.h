@@ -2,6 +2,8 @@
 // a ground node whose status has a later version. The document is signed, so any ground node may supply it.
 #pragma once
 
+#include "archive/object_store/object_store.h"
+#include "base/core/retried_job.h"
 #include "custody/ledger/custody_agent.h"
 #include "roles/node/fleet/membership.h"
 
@@ -33,14 +35,22 @@ using MembershipHandler = std::function<std::vector<std::string>()>;
 
 class FleetDistributor final : private IntroductionHandler {
  public:
-  FleetDistributor(CustodyAgent& agent, Membership& membership, MembershipHandler apply_membership);
+  // Only a gateway has a `store`.
+  FleetDistributor(CustodyAgent& agent, Membership& membership, MembershipHandler apply_membership,
+                   std::shared_ptr<ObjectStore> store);
 
   // Throws unless the node can use it. Completes when it is durable, or has failed to become so.
   void load_document(SharedFleetDocument document, EventLoop::Completion completion);
   void handle_peer_status(NodeId peer);
   void handle_cluster_change();  // Also of the key files.
+  void set_store_usable(bool is_usable);
 
  private:
+  struct IntroducedPeer {
+    MonotonicTime time;
+    std::size_t fragment_index = 0;
+  };
+
   bool needs_orbital_members() const;
   std::uint64_t get_base_version() const;
   bool can_update_document(NodeId peer) const;
@@ -51,8 +61,12 @@ class FleetDistributor final : private IntroductionHandler {
   void finish_download();
   void adopt_document(SharedFleetDocument document);
   void apply_changes();
+  JobAttempt prepare_store_synchronization();
   void store_files();
-  void finish_storing(const std::optional<Error>& document_error, const std::optional<Error>& state_error);
+  void finish_storing();
+  void update_key_proposal();
+  void report_unapplied_settings();
+  void report_release(NodeId peer, bool is_too_old);
   void handle_unknown_key(NodeId peer) override { send_introductions(peer); }
   void handle_introduction(ByteView bytes) override;
   bool has_crosslinks() const;
@@ -67,21 +81,27 @@ class FleetDistributor final : private IntroductionHandler {
   NodeContext& context_ = agent_.context;
   Membership& membership_;
   const MembershipHandler apply_membership_;
+  const std::shared_ptr<ObjectStore> store_;
+  bool is_store_usable_ = false;
   FleetRequest request_;
   FleetChanges download_;  // It continues in the next contact.
   std::size_t download_bytes_ = 0;
   NodeId source_ = kNoNode;
   std::size_t request_count_ = 0;
   bool is_storing_ = false;
-  std::uint64_t stored_version_ = membership_.get_version();
   std::vector<EventLoop::Completion> load_completions_;
-  std::map<NodeId, MonotonicTime> introduction_times_;
+  std::map<NodeId, IntroducedPeer> introduced_peers_;
   std::map<NodeId, std::uint64_t> outdated_neighbors_;  // Their versions, until the next search.
+  std::map<NodeId, std::string> old_peers_;             // The subjects of their problems.
   std::size_t ground_search_count_ = 0;
   std::size_t orbital_search_count_ = 0;
   Timer request_timer_{context_.loop, [this] { send_request(); }};
   Timer store_timer_{context_.loop, [this] { store_files(); }};
   Timer search_timer_{context_.loop, [this] { search_peers(); }};
+  RetriedJob store_job_{context_.loop,
+                        context_.problems,
+                        {.subject = "fleet", .action = "compare the fleet document with the store's"},
+                        [this] { return prepare_store_synchronization(); }};
 };
 
 }  // namespace obt

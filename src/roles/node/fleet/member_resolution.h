@@ -16,4 +16,8 @@ struct MemberUpdate {
 // For a running process, which keeps an entry for every node that it has known.
 MemberUpdate update_members(const ClusterConfig& running, const Membership& membership, NodeId self);
 
+// The node's own settings that differ from the document's, and that only its cluster file can change.
+std::vector<std::string> list_unapplied_settings(const NodeConfig& self, const Membership& membership);
+std::map<std::string, NodeId> list_former_names(const Membership& membership);  // Of renamed members.
+
 }  // namespace obt

@@ -97,7 +97,7 @@ std::vector<NodeId> DownlinkSelector::list_stations() const {
 // Sending blind puts ranges in doubt, so it must not compete with a contact that is known to work.
 bool DownlinkSelector::is_usable(NodeId station) const {
   // An inhibited link would discard the ranges, which would count as sent.
-  if (obstacles_.is_inhibited()) return false;
+  if (obstacles_.is_inhibited() || obstacles_.is_awaiting_gateway()) return false;
   return !schedule_.is_withheld(station) && !bypass_.is_avoided(station) &&
          (peers_.is_open(station) || is_sending_blind());
 }

@@ -1,14 +1,19 @@
 #include "roles/station/push/drain_reporter.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
+#include "base/core/file_operations.h"
 #include "custody/store/node_records.h"
 
 namespace obt {
 namespace {
 
 constexpr std::string_view kStateRecord = "service";
+constexpr const char* kMarkerName = "drained";
 constexpr Duration kHandoverCheckInterval = 500ms;
+constexpr Duration kMarkerRetryInterval = 5s;
 
 }  // namespace
 
@@ -18,7 +23,41 @@ DrainReporter::DrainReporter(NodeContext& context, const Ledger& ledger, PushFor
       ledger_(ledger),
       forwarder_(forwarder),
       signals_(signals),
-      state_(read_node_record<StoredState>(context.store, kStateRecord)) {}
+      state_(read_node_record<StoredState>(context.store, kStateRecord)) {
+  const KeyDirectoryAccess& keys = context_.key_directory;
+  if (keys.file_system == nullptr) return;
+  try {
+    has_marker_ = keys.file_system->get_status(keys.path / kMarkerName).has_value();
+  } catch (const Error&) {
+    has_marker_ = true;
+  }
+  // This disk may be newer or older than a drain, so a gateway must first show the log's record.
+  state_.is_out_of_service |= has_marker_ || (keys.is_read_only && !state_.has_read_log);
+}
+
+// The key directory mirrors is_out_of_service, for the next disk.
+void DrainReporter::update_marker() {
+  const KeyDirectoryAccess& keys = context_.key_directory;
+  if (keys.file_system == nullptr || keys.is_read_only || is_writing_marker_ ||
+      has_marker_ == state_.is_out_of_service)
+    return;
+  is_writing_marker_ = true;
+  context_.loop.submit_work(
+      WorkLane::kArchive,
+      [keys, is_set = state_.is_out_of_service] {
+        is_set ? replace_file_durably(*keys.file_system, keys.path / kMarkerName, {})
+               : keys.file_system->remove_path(keys.path / kMarkerName);
+      },
+      [this, is_set = state_.is_out_of_service](const std::optional<Error>& error) {
+        is_writing_marker_ = false;
+        if (!error) {
+          has_marker_ = is_set;
+          return update_report();
+        }
+        spdlog::warn("cannot record the drain in the key directory: {}", error->what());
+        update_timer_.arm_after(kMarkerRetryInterval);
+      });
+}
 
 void DrainReporter::handle_peer_status(NodeId peer, const PeerStatus& status) {
   if (!context_.is_gateway(peer)) return;
@@ -40,8 +79,8 @@ void DrainReporter::set_draining(bool is_draining) {
 // Gateways whose statuses lack `service` record no drains.
 bool DrainReporter::is_drain_pending() const {
   if (!logged_service_) return forwarder_.is_draining() && !has_gateway_status_;
-  return forwarder_.is_draining() &&
-         (logged_service_ != state_.report || state_.report.state != ServiceState::kDrained);
+  return forwarder_.is_draining() && (is_writing_marker_ || logged_service_ != state_.report ||
+                                      state_.report.state != ServiceState::kDrained);
 }
 
 bool DrainReporter::is_handover_complete() const {
@@ -67,6 +106,7 @@ void DrainReporter::apply_logged_cancellations() {
 void DrainReporter::update_report() {
   if (!logged_service_) return;
   const StoredState previous_state = state_;
+  state_.has_read_log |= context_.key_directory.is_read_only;
   apply_logged_cancellations();
   ServiceRecord& report = state_.report;
   const bool is_drained =
@@ -81,6 +121,7 @@ void DrainReporter::update_report() {
   if (has_cancellation) ++state_.cancellation_count;
   if (has_cancellation || report.state != actual_state)
     report = {actual_state, report.version + 1, state_.cancellation_count};
+  update_marker();
   if (state_ == previous_state) return;
   // A report that a crash could erase would let the station accept data while it is listed as drained.
   put_node_record(context_.store, kStateRecord, state_);

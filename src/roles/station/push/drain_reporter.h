@@ -25,15 +25,17 @@ class DrainReporter {
     std::uint64_t cancellation_count = 0;  // The highest that this disk has reported or seen in the log.
     bool has_unreported_cancellation = false;
     bool has_offline_command = false;  // No gateway has reported the log's record since the last command.
+    bool has_read_log = false;         // Only recorded if the key directory is read-only.
 
     bool operator==(const StoredState&) const = default;
     OBT_FIELDS(report, is_out_of_service, cancellation_count, has_unreported_cancellation,
-               has_offline_command)
+               has_offline_command, has_read_log)
   };
 
   bool is_handover_complete() const;
   void apply_logged_cancellations();
   void update_report();
+  void update_marker();
 
   NodeContext& context_;
   const Ledger& ledger_;
@@ -43,6 +45,8 @@ class DrainReporter {
   StoredState state_;
   ServiceRecord durable_report_ = state_.report;
   bool has_gateway_status_ = false;
+  bool has_marker_ = false;
+  bool is_writing_marker_ = false;
   std::optional<ServiceRecord> logged_service_;  // The highest version that a gateway has reported.
   Timer update_timer_{context_.loop, [this] { update_report(); }};
 };

@@ -2,6 +2,7 @@
 
 #include "format/bundle/bundle_tag.h"
 #include "transport/link/ltp/plain_link.h"
+#include "transport/link/session/packet_format.h"
 
 namespace obt {
 namespace {
@@ -61,6 +62,9 @@ class PlainLinkLayer final : public LinkSet, LinkSetClient, DatagramSocket {
   }
 
   void set_windows(SharedWindows windows) override { encrypted_->set_windows(std::move(windows)); }
+  void tunnel_introduction(NodeId peer, ByteView datagram) override {
+    if (links_.contains(peer)) links_.at(peer).send_link_packet(datagram);
+  }
   void request_contact(NodeId peer, MonotonicTime end_time) override {
     encrypted_->request_contact(peer, end_time);
   }
@@ -153,6 +157,8 @@ class PlainLinkLayer final : public LinkSet, LinkSetClient, DatagramSocket {
     const auto content = decode_transfer_bundle(bundle);
     const auto* document = std::get_if<Document>(&content);
     if (document && document->type == DocumentType::kLinkControl) {
+      if (is_introduction(document->data.get_view()))
+        return client_.handle_introduction(document->data.get_view());
       return encrypted_->handle_datagrams(source, document->data.get_view(), document->data.size());
     }
     const bool is_encapsulated = document && document->type == DocumentType::kEncapsulatedBundle;

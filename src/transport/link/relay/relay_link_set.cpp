@@ -63,6 +63,9 @@ class ForwardingLinkSet final : public RelayLinkSet, LinkSetClient, NeighborLink
     stations_.send_control_message(peer, std::move(message), maximum_delay);
   }
   void set_beacon_payload(NodeId peer, Bytes payload) override {
+    const NodeConfig* node = environment_.cluster.find_node(peer);
+    if (node != nullptr && node->role == Role::kOrbital)
+      return neighbors_.set_beacon_payload(peer, std::move(payload));
     stations_.set_beacon_payload(peer, std::move(payload));
   }
   LinkStatus get_status(NodeId peer) const override { return stations_.get_status(peer); }
@@ -162,7 +165,9 @@ class ForwardingLinkSet final : public RelayLinkSet, LinkSetClient, NeighborLink
   void handle_partial_delivery(NodeId, std::uint64_t, const IntervalSet&) override {}
   void handle_blind_loss(NodeId, std::uint64_t) override {}
   void handle_partial_bundle(NodeId, const PartialBundle&) override {}
-  void handle_beacon_payload(NodeId, ByteView) override {}
+  void handle_beacon_payload(NodeId neighbor, ByteView payload) override {
+    client_.handle_beacon_payload(neighbor, payload);
+  }
   void handle_status_change(NodeId) override {}
   bool may_transmit(NodeId neighbor) const override { return client_.may_transmit(neighbor); }
 

@@ -16,6 +16,10 @@ inline constexpr std::uint8_t kCrosslinkBeaconFirstByte = 2 << 4 | kWireVersion;
 inline constexpr std::uint8_t kRelayedUplinkFirstByte = 3 << 4 | kWireVersion;
 // Of every wire version. Noise that lacks it counts as an invalid packet.
 inline constexpr std::array<std::uint8_t, 4> kIntroductionPrefix{3 << 4 | 0xF, 'o', 'b', 't'};
+inline bool is_introduction(ByteView datagram) {
+  return datagram.size() >= kIntroductionPrefix.size() &&
+         std::ranges::equal(datagram.first(kIntroductionPrefix.size()), kIntroductionPrefix);
+}
 inline constexpr std::size_t kShortHeaderBytes = 4;
 inline constexpr std::size_t kAuthenticationTagBytes = Aes256Gcm::kTagBytes;
 inline constexpr std::size_t kPacketOverheadBytes = kShortHeaderBytes + kAuthenticationTagBytes;

@@ -253,7 +253,7 @@ void PeerLink::handle_beacon(const BeaconHeader& header, const SessionCipher& ci
     return handle_mismatch({.kind = MismatchKind::kProtocol, .protocol = beacon.protocol});
   mismatch_monitor_.clear_mismatch();
   // An orbital node that may not answer can still learn the plan that lets it.
-  if (may_send_blind_ && !may_transmit() && !beacon.payload.empty())
+  if ((may_send_blind_ || is_crosslink_) && !may_transmit() && !beacon.payload.empty())
     context_.client.handle_beacon_payload(status_.peer, beacon.payload);
   const bool is_fresh = is_beacon_fresh(beacon);
   if ((!inbound_ || inbound_->id != header.session) && !accept_session(header, cipher, beacon)) {

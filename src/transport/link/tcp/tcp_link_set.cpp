@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "transport/link/tcp/introduction_exchange.h"
 #include "transport/link/tcp/tcp_link.h"
 
 namespace obt {
@@ -13,6 +14,7 @@ class TcpLinkSet final : public LinkSet {
              std::unique_ptr<LinkSet> datagram_link_set)
       : environment_(environment), client_(client), datagram_link_set_(std::move(datagram_link_set)) {
     environment_.streams->set_accept_handler([this](NodeId peer, std::unique_ptr<StreamSocket> socket) {
+      if (peer == kNoNode) return introductions_.accept_connection(std::move(socket));
       if (TcpLink* link = find_or_create_link(peer)) return link->add_connection(std::move(socket));
       ++rejected_records_.unauthenticated;
     });
@@ -24,6 +26,11 @@ class TcpLinkSet final : public LinkSet {
   void set_windows(SharedWindows windows) override { datagram_link_set_->set_windows(std::move(windows)); }
   void set_beacon_payload(NodeId peer, Bytes payload) override {
     datagram_link_set_->set_beacon_payload(peer, std::move(payload));
+  }
+
+  void tunnel_introduction(NodeId peer, ByteView datagram) override {
+    if (uses_tcp(peer)) return introductions_.send_introduction(peer, datagram);
+    datagram_link_set_->tunnel_introduction(peer, datagram);
   }
 
   void request_contact(NodeId peer, MonotonicTime end_time) override {
@@ -71,14 +78,15 @@ class TcpLinkSet final : public LinkSet {
     return link == links_.end() ? nullptr : link->second.get();
   }
 
-  // Returns null unless `peer` is another node that this one reaches over TCP.
+  bool uses_tcp(NodeId peer) const {
+    const ClusterConfig& cluster = environment_.cluster;
+    return peer != environment_.self && cluster.find_node(peer) != nullptr &&
+           cluster.get_link_protocol(environment_.self, peer) == LinkProtocol::kTcp;
+  }
+
   TcpLink* find_or_create_link(NodeId peer) {
     if (TcpLink* link = find_link(peer)) return link;
-    const ClusterConfig& cluster = environment_.cluster;
-    if (peer == environment_.self || cluster.find_node(peer) == nullptr ||
-        cluster.get_link_protocol(environment_.self, peer) != LinkProtocol::kTcp) {
-      return nullptr;
-    }
+    if (!uses_tcp(peer)) return nullptr;
     return (links_[peer] = std::make_unique<TcpLink>(environment_, client_, peer, rejected_records_)).get();
   }
 
@@ -86,6 +94,7 @@ class TcpLinkSet final : public LinkSet {
   LinkSetClient& client_;
   const std::unique_ptr<LinkSet> datagram_link_set_;
   RejectedPacketCounts rejected_records_;
+  IntroductionExchange introductions_{environment_, client_};
   std::unordered_map<NodeId, std::unique_ptr<TcpLink>> links_;
 };
 

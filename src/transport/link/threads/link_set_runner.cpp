@@ -13,16 +13,13 @@ constexpr Duration kDeliveredOutcomeDelay = 20ms;  // Nothing waits for it, so i
 constexpr Duration kIntroductionInterval = 1ms;
 constexpr Duration kIntroductionBurstDuration = 100ms;
 
-bool is_introduction(ByteView datagram) {
-  return datagram.size() >= kIntroductionPrefix.size() &&
-         std::ranges::equal(datagram.first(kIntroductionPrefix.size()), kIntroductionPrefix);
-}
-
 }  // namespace
 
 LinkSetRunner::LinkSetRunner(const LinkEnvironment& environment, std::size_t thread_index,
                              EngineHandle& engine)
     : engine_(engine),
+      cluster_(environment.link_threads.get_devices(thread_index).cluster),
+      self_(environment.self),
       gate_(environment.link_threads.get_devices(thread_index), environment.self, engine.is_inhibited),
       loop_(environment.link_threads.get_devices(thread_index).loop),
       events_(loop_, std::bind_front(&LinkThreads::post_to_engine, &environment.link_threads)),
@@ -43,7 +40,7 @@ void LinkSetRunner::handle_datagrams(SourceAddress source, ByteView batch, std::
     link_set_->handle_datagrams(source, batch, datagram_size);
   } else {
     visit_datagrams(batch, datagram_size, [&](ByteView datagram) {
-      is_introduction(datagram) ? pass_introduction(datagram)
+      is_introduction(datagram) ? handle_introduction(datagram)
                                 : link_set_->handle_datagrams(source, datagram, datagram.size());
     });
   }
@@ -51,8 +48,15 @@ void LinkSetRunner::handle_datagrams(SourceAddress source, ByteView batch, std::
   rejected_packets_ = link_set_->get_rejected_packet_counts();
 }
 
-void LinkSetRunner::pass_introduction(ByteView datagram) {
-  if (introduction_time_ > loop_.get_time() + kIntroductionBurstDuration) return;
+// An LTP relay takes only segments.
+void LinkSetRunner::send_introduction(NodeId peer, ByteView datagram) {
+  const LinkConfig* link = cluster_.find_link(self_, peer);
+  if (link == nullptr || !link->relay_engine_id) gate_.send_datagrams(peer, datagram, datagram.size());
+}
+
+void LinkSetRunner::handle_introduction(ByteView datagram) {
+  if (!is_introduction(datagram) || introduction_time_ > loop_.get_time() + kIntroductionBurstDuration)
+    return;
   introduction_time_ = std::max(introduction_time_, loop_.get_time()) + kIntroductionInterval;
   deliver_data(datagram.size(),
                [this, copy = Bytes(datagram.begin() + kIntroductionPrefix.size(), datagram.end())] {

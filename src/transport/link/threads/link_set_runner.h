@@ -29,9 +29,7 @@ class LinkSetRunner final : private LinkSetClient, NeighborClient {
   LinkSet& get_link_set() { return *link_set_; }
   RelayLinkSet* find_relay_link_set() { return relay_link_set_; }
   void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size);
-  void send_datagram(NodeId peer, ByteView datagram) {
-    gate_.send_datagrams(peer, datagram, datagram.size());
-  }
+  void send_introduction(NodeId peer, ByteView datagram);
   void set_windows(const SharedWindows& windows);
   void set_crosslink_windows(const SharedWindows& windows);
   void set_pass_demand(const PassDemand& demand);
@@ -63,12 +61,14 @@ class LinkSetRunner final : private LinkSetClient, NeighborClient {
   void handle_status_change(NodeId peer) override;
   bool may_transmit(NodeId peer) const override { return gate_.may_transmit(peer); }
 
-  void pass_introduction(ByteView datagram);
+  void handle_introduction(ByteView datagram) override;  // With its prefix.
   bool is_engine_overloaded(ByteView datagram) const;
   template <typename Callback>
   void deliver_data(std::size_t size_bytes, Callback callback);
 
   EngineHandle& engine_;
+  const ClusterConfig& cluster_;
+  NodeId self_;
   TransmitGate gate_;
   EventLoop& loop_;
   mutable CallbackBatch events_;
