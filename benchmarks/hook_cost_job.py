@@ -10,7 +10,7 @@ import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from lightning.fabric import Fabric
-from obt import late_files, saves
+from obt import held_commits, saves
 from obt.hooks import dcp as hook
 
 hook_times_s = []
@@ -44,7 +44,9 @@ for name in "_admit_save", "_end_save":
     add_timer(hook, name)
 for name in "begin", "finish":
     add_timer(saves.Save, name)
-add_timer(late_files, "check_last_commit")
+add_timer(held_commits, "_handle_optimizer_step")
+for name in "end_previous_checkpoint", "create_intent":
+    add_timer(saves, name)
 size_bytes, writer, *paths = sys.argv[1:]
 fabric = Fabric(accelerator="cpu", devices=2, strategy="ddp")
 fabric.launch()

@@ -115,6 +115,8 @@ agree on a new key prefix by a handshake. Lightning's own launcher and SLURM set
 
 ## The commit is held until the job has moved on
 
+A job that continues its checkpoint [no longer fails](steps-and-exports.md), and only the leader decides on the hold.
+
 An independent test found that the incomplete step above is a wrong answer: it is `latest`, another satellite restores it without an error, and retention can delete the last
 whole step for it. The job's failure does not help a launch that a scheduler starts elsewhere.
 

@@ -16,6 +16,7 @@ Duration = float | str
 
 EXIT_USAGE = 2
 EXIT_TIMEOUT = 4
+EXIT_FAILED = 5
 
 
 class Transfer(TypedDict):
@@ -111,6 +112,8 @@ class Client:
         run_id: str | None = None,
         rank: int | None = None,
         rank_count: int | None = None,
+        history_id: str | None = None,
+        lineage: str | None = None,
         wait: bool = False,
         timeout: Duration | None = None,
     ) -> Transfer:
@@ -131,6 +134,8 @@ class Client:
             run_id=run_id,
             rank=rank,
             rank_count=rank_count,
+            history_id=history_id,
+            lineage=lineage,
             wait=wait,
             timeout=timeout,
         )
@@ -145,10 +150,14 @@ class Client:
         if_infeasible: Literal["queue", "refuse"] | None = None,
         idempotency_key: str | None = None,
         prefetch: int | str | None = None,
+        to: str | None = None,
         wait: bool = False,
         timeout: Duration | None = None,
     ) -> Transfer:
-        """Requests one shard, or objects/NODE/STREAM/SEQUENCE. A visible transfer has its `path`."""
+        """Requests a shard, a prefix, or objects/NODE/STREAM/SEQUENCE. A visible transfer has its `path`.
+
+        Of several transfers it returns the last. run_command() returns all.
+        """
         return self._request_transfer(
             "pull",
             name,
@@ -158,6 +167,7 @@ class Client:
             if_infeasible=if_infeasible,
             idempotency_key=idempotency_key,
             prefetch=prefetch,
+            to=to,
             wait=wait,
             timeout=timeout,
         )
@@ -211,7 +221,8 @@ class Client:
     def build_command(self, verb: str, *arguments: str, **options: object) -> list[str]:
         cluster = self.cluster and os.fspath(self.cluster)
         all_options = format_options(node=self.node, cluster=cluster, **options)
-        return [find_program(), verb, *all_options, *(["--", *arguments] if arguments else [])]
+        return [find_program(), *verb.split(), *all_options, *(["--", *arguments] if arguments else [])]
 
     def _request_transfer(self, verb: str, *arguments: str, **options: object) -> Transfer:
-        return cast(Transfer, self.run_command(verb, *arguments, **options))
+        output = self.run_command(verb, *arguments, **options)
+        return cast(Transfer, output["transfers"][-1] if output.get("transfers") else output)

@@ -64,6 +64,12 @@ def select_members(disks: Sequence[Disk], written_files: Mapping[int, Listing]) 
                     f"rank {state.rank} has written {', '.join(missing_names)} to a disk or path that rank "
                     f"{leader.rank} does not share; ranks with one --outbox must save to one directory"
                 )
+            own_files = written_files[state.rank]
+            if any(version.inode != files[name].inode for name, version in own_files.items()):
+                raise ObtError(
+                    f"ranks {leader.rank} and {state.rank} have saved to different paths on one disk; pass "
+                    "one directory that has every rank's files to `with obt.checkpoint(path):`"
+                )
         if covered_files.issuperset(files.items()):
             continue
         if not leader.is_draining:

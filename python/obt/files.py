@@ -146,8 +146,10 @@ def link_parts(parts: Mapping[int, Part], own_rank: int | None, path: Path) -> P
 
     Where ranks have different files under one name, it takes that of own_rank.
     """
+    # With Trainer's save_on_each_node, each rank has the whole state, and its own process index and times.
+    are_replicas = all("trainer_state.json" in part.files for part in parts.values())
     sources: dict[str, dict[int, Path]] = {}
-    for rank, (root, files) in parts.items():
+    for rank, (root, files) in sorted(parts.items()):
         for name in files:
             sources.setdefault(name, {})[rank] = root / name
     shutil.rmtree(path.parent, ignore_errors=True)
@@ -155,7 +157,9 @@ def link_parts(parts: Mapping[int, Part], own_rank: int | None, path: Path) -> P
         source, *other_sources = paths.values()
         if own_rank in paths:
             source = paths[own_rank]
-        elif not all(filecmp.cmp(source, other, shallow=False) for other in other_sources):
+        elif not are_replicas and not all(
+            filecmp.cmp(source, other, shallow=False) for other in other_sources
+        ):
             if own_rank is not None:
                 continue
             raise ObtError(

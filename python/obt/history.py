@@ -1,11 +1,14 @@
 """The files from which another process learns what the job has committed."""
 
+import contextlib
 import dataclasses
+import fcntl
 import itertools
 import json
 import os
 import re
 import uuid
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -42,6 +45,10 @@ class StepLabel(NamedTuple):
         prefixes = itertools.accumulate(dict.fromkeys(run_ids), "{},{}".format)
         *_, lineage = (prefix for prefix in prefixes if len(prefix.encode()) <= _MAXIMUM_LINEAGE_BYTES)
         return self._replace(lineage=lineage)
+
+    def is_continuation_of(self, other: "StepLabel") -> bool:
+        is_descendant = self.history_id == other.history_id and other.run_id in self.lineage.split(",")
+        return is_descendant and self[:2] > other[:2]
 
     def format_path(self, group: str) -> str:
         return f"groups/{group}/{self.step}@{self.run_id}"
@@ -107,7 +114,7 @@ def read_record(name: str) -> Any:
 
 
 def write_last_label(label: StepLabel) -> None:
-    """Records the step that the job has last restored, or has begun to save."""
+    """Records the step that the job has last restored, or has begun to commit."""
     write_record("label.json", label)
 
 
@@ -120,10 +127,29 @@ def read_last_label() -> StepLabel | None:
     return StepLabel(*fields) if fields else None
 
 
+def write_export_label(label: StepLabel) -> None:
+    """Records the last step of the group STREAM-weights-only, which has the exports of several disks."""
+    write_record("export_label.json", label)
+
+
+def read_export_label() -> StepLabel | None:
+    fields = read_record("export_label.json")
+    return StepLabel(*fields) if fields else None
+
+
+@contextlib.contextmanager
+def lock_records() -> Iterator[None]:
+    """Excludes other processes, such as an evaluation that restores beside the job."""
+    with get_settings().get_state_path("records.lock").open("w") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        yield
+
+
 def write_newest_checkpoint(newest: LocalCheckpoint | None) -> None:
     """None records that this disk has no file of the newest checkpoint."""
-    records = [*(read_record("checkpoints.json") or []), newest and vars(newest)]
-    write_record("checkpoints.json", records[-_RECORDED_CHECKPOINT_COUNT:])
+    with lock_records():
+        records = [*(read_record("checkpoints.json") or []), newest and vars(newest)]
+        write_record("checkpoints.json", records[-_RECORDED_CHECKPOINT_COUNT:])
 
 
 def read_newest_checkpoint() -> LocalCheckpoint | None:
@@ -143,11 +169,14 @@ def _parse_checkpoint(fields: Any) -> LocalCheckpoint:
 
 
 def get_status_log_path() -> Path:
-    """The log has the line "COMMIT_ID EXIT_STATUS" for each commit that has ended."""
+    """The log has the line "COMMIT_ID EXIT_STATUS" for each commit that has ended, after its line
+    "COMMIT_ID started PROCESS_ID".
+    """
     return get_settings().get_state_path("commits.log")
 
 
 def read_commit_statuses() -> dict[str, str]:
+    """The status of a commit that has not ended, or was killed, is "started PROCESS_ID"."""
     with get_status_log_path().open("a+", errors="replace") as log:
         log.seek(0)
-        return {fields[0]: fields[1] for fields in map(str.split, log) if len(fields) == 2}
+        return {fields[0]: " ".join(fields[1:]) for fields in map(str.split, log) if len(fields) >= 2}

@@ -12,12 +12,13 @@ import time
 import uuid
 from pathlib import Path
 
-from .client import EXIT_USAGE, ObtError, find_program, format_options, print_message
+from .client import EXIT_FAILED, EXIT_USAGE, ObtError, find_program, format_options, print_message
 from .drainer import Drainer, set_exit_status
+from .held_commits import Event, end_checkpoint
 from .hooks import install_hooks
-from .late_files import check_all_commits
 from .ranks import get_global_rank, wait_for_gloo_threads
 from .resume import NEW_JOB, OUTBOX
+from .saves import wait_for_background_save
 from .settings import Settings, get_settings
 
 
@@ -88,7 +89,8 @@ def check_settings(settings: Settings) -> None:
         sys.stderr.buffer.write(probe.stderr)
         sys.exit(EXIT_USAGE)
 
-    if status := subprocess.call(settings.build_drain_command(once=True), stdin=subprocess.DEVNULL, stdout=2):
+    status = subprocess.call(settings.build_drain_command(once=True), stdin=subprocess.DEVNULL, stdout=2)
+    if status not in (0, EXIT_FAILED):  # A damaged entry of an earlier launch has been reported.
         # Draining an empty outbox calls no node, so only a wrong option can fail it.
         command = [find_program(), "outbox", "list", settings.outbox, "--json"]
         listing = subprocess.run(command, capture_output=True)
@@ -163,5 +165,9 @@ def initialize_job_process() -> None:
 
 
 def _check_commits_at_exit() -> None:
-    if not check_all_commits():
+    wait_for_background_save()
+    try:
+        end_checkpoint(Event.EXIT)
+    except (ObtError, OSError) as error:
+        print_message(str(error))
         set_exit_status(1)

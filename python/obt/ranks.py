@@ -140,6 +140,8 @@ class Ranks:
         try:
             result = step()
         except (ObtError, OSError) as error:
+            if self._distributed is None and isinstance(error, ObtError):
+                raise
             result = ObtError(str(error))
         results = self.gather_values(result)
         for result in results:

@@ -1,15 +1,18 @@
 """Asks the archive for a checkpoint and pulls its ranks, continuing the pulls of an earlier launch."""
 
 import contextlib
+import time
 from collections.abc import Collection, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from .client import EXIT_TIMEOUT, CommandError, ObtError, Transfer, print_message
+from .client import EXIT_TIMEOUT, Client, CommandError, ObtError, Transfer, print_message
+from .connection import RESTART_TIMEOUT_S
 from .history import StepLabel
 from .settings import get_settings
 
 _PENDING_STATES = ("queued", "active", "failed")
+_UNREACHABLE_MESSAGE = "no complete response from node"
 _ANSWER_POLL_INTERVAL_S = 1
 _FAILURE_TIMEOUT_S = 5  # `obt wait` gives the archive most of that time to look a failed pull up again.
 
@@ -41,12 +44,38 @@ def _get_rank_path(pull: Transfer) -> str | None:
     return _describe_step(pull).format_rank_path(rank) if pull["sha256"] else None
 
 
+class _RetryingClient(Client):
+    """Repeats a command while the node starts. A repeated pull is released like any unused one."""
+
+    def run_command(self, verb: str, *arguments: str, **options: object) -> Any:
+        end_time = None
+        while True:
+            try:
+                return super().run_command(verb, *arguments, **options)
+            except CommandError as error:
+                if _UNREACHABLE_MESSAGE not in str(error) or (end_time and time.monotonic() > end_time):
+                    raise
+            if end_time is None:
+                print_message(f"waiting up to {RESTART_TIMEOUT_S} s for node {self.node}")
+                end_time = time.monotonic() + RESTART_TIMEOUT_S
+            time.sleep(_ANSWER_POLL_INTERVAL_S)
+
+
 class RestorePulls:
     """Owns the pull stream STREAM-restore of this rank's node."""
 
     def __init__(self) -> None:
-        self._client = get_settings().create_client()
+        self._client = _RetryingClient(get_settings().node, get_settings().cluster)
         self._stream = f"{get_settings().stream}-restore"
+
+    def is_step_pending(self, label: StepLabel) -> bool:
+        """Whether the outbox or the node has yet to deliver this disk's commit of that step."""
+        settings = get_settings()
+        # The node has a push before the outbox removes its entry.
+        entries = Client().run_command("outbox list", settings.outbox)["entries"]
+        entries += self._list_transfers(settings.stream, "push", _PENDING_STATES)
+        members = [entry["group"] for entry in entries if entry.get("group")]
+        return any(StepLabel(*(member[name] for name in StepLabel._fields)) == label for member in members)
 
     def wait_for_pushes(self) -> None:
         for push in self._list_transfers(get_settings().stream, "push", _PENDING_STATES):
@@ -57,7 +86,7 @@ class RestorePulls:
                 if error.transfer is None or error.transfer["state"] != "abandoned":
                     raise
 
-    def request_step(self, path: str) -> ArchivedStep | None:
+    def request_step(self, path: str, may_repeat: bool = True) -> ArchivedStep | None:
         """Returns what `path` selects, or None if the archive has no such checkpoint. It leaves a pull."""
         print_message(f"asking the archive for {path}, which needs a contact")
         pull = self._request_file(_format_rank_path(path, 0))
@@ -77,6 +106,12 @@ class RestorePulls:
                     ) from error
                 if error.status != EXIT_TIMEOUT and pull["state"] != "failed" and pull["sha256"] is None:
                     raise
+        if path.startswith("groups/") and "group" not in pull:
+            # A node of release 0.5.0 omits it from a pull whose delta base has failed.
+            self._release_pull(pull)
+            if not may_repeat:
+                raise ObtError(f"cannot restore: the node does not report the step of {path}")
+            return self.request_step(path, may_repeat=False)
         return _describe_step(pull)
 
     def pull_ranks(

@@ -2,23 +2,27 @@
 
 import contextlib
 import fcntl
+import functools
 import os
 import shutil
 import subprocess
 from pathlib import Path
 
-from . import saves
-from .client import ObtError, print_message
+from . import held_commits, saves, step_rules
+from .client import EXIT_FAILED, ObtError, print_message
 from .disks import read_rank_state, split_by_disk
 from .files import Part, link_parts, list_files
 from .history import (
     LocalCheckpoint,
     StepLabel,
     find_intact_checkpoints,
+    lock_records,
     read_last_label,
     read_newest_checkpoint,
+    read_record,
     write_last_label,
     write_newest_checkpoint,
+    write_record,
 )
 from .part_exchange import broadcast_part
 from .ranks import (
@@ -35,6 +39,10 @@ from .settings import get_settings
 NEW_JOB = "none"
 OUTBOX = "outbox"
 
+_CALL_RECORD = "restore_call.json"
+_RANK_VARIABLES = "RANK", "LOCAL_RANK", "SLURM_PROCID", "OMPI_COMM_WORLD_RANK"
+_LAUNCH_VARIABLES = "WORLD_SIZE", "TORCHELASTIC_RUN_ID", "TORCHELASTIC_RESTART_COUNT", "SLURM_JOB_ID"
+
 # What precedes the first step of a group that the archive does not have.
 _INITIAL_LABEL = StepLabel(attempt=-1, step=0, run_id="", history_id="")
 # Lightning starts a host's other ranks after the first has restored. They inherit its RANK and its result.
@@ -49,6 +57,9 @@ def restore() -> str | None:
     that share an outbox do.
     """
     settings = get_settings()
+    saves.wait_for_background_save()
+    if saves.RESTORED_STEP_VARIABLE not in os.environ:
+        held_commits.convert_to_export()
     saves.wait_for_previous_save()
     if can_create_process_group() and _PARENT_RESULT is not None:
         return _PARENT_RESULT or None
@@ -63,18 +74,34 @@ def restore() -> str | None:
 
 
 def _select_checkpoint_once() -> LocalCheckpoint | None:
-    """While the first caller lives, the other ranks get its result. A later launch asks the archive again."""
+    """While the first caller lives, each other rank of its launch gets its result, once."""
     settings = get_settings()
+    rank = next(filter(None, map(os.environ.get, _RANK_VARIABLES)), "0")
+    launch = [os.environ.get(name) for name in _LAUNCH_VARIABLES]
     with settings.get_state_path("restore.lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         result_path = settings.get_state_path("result.lock")
-        if _is_locked(result_path):
+        call = read_record(_CALL_RECORD) if _is_locked(result_path) else None
+        if (
+            call
+            and rank not in call["ranks"]
+            and (call["run_id"] == settings.run_id or call["launch"] == launch)
+        ):
             newest = read_newest_checkpoint()
             if newest is None or (_is_whole(newest) and not newest.has_other_files):
+                write_record(_CALL_RECORD, call | {"ranks": [*call["ranks"], rank]})
                 return newest
         newest = _Restore(Ranks(is_distributed=False)).select_checkpoint()
-        fcntl.flock(os.open(result_path, os.O_RDWR | os.O_CREAT, 0o666), fcntl.LOCK_SH)
+        write_record(_CALL_RECORD, {"ranks": [rank], "run_id": settings.run_id, "launch": launch})
+        _lock_until_exit(result_path)
         return newest
+
+
+@functools.cache
+def _lock_until_exit(path: Path) -> None:
+    lock = path.open("w")
+    fcntl.flock(lock, fcntl.LOCK_SH)
+    os.register_at_fork(after_in_child=lock.close)  # A worker may outlive a killed job.
 
 
 def _is_locked(path: Path) -> bool:
@@ -94,8 +121,7 @@ def _is_whole(checkpoint: LocalCheckpoint, disk_position: str = "0/1") -> bool:
     )
 
 
-def _record_result(checkpoint: LocalCheckpoint) -> None:
-    write_newest_checkpoint(checkpoint)
+def _record_restored_label(checkpoint: LocalCheckpoint) -> None:
     # A later step of which this disk has saved its rank may still complete, and must not count as newer.
     last_label = read_last_label()
     if (
@@ -122,6 +148,8 @@ class _Restore:
         self._is_leader = self._disks[self._disk_index][0].rank == rank
         self._disk_position = f"{self._disk_index}/{len(self._disks)}"
         self._pulls = RestorePulls()
+        self._first_record = read_newest_checkpoint()
+        self._result: LocalCheckpoint | None = None
 
     def select_checkpoint(self) -> LocalCheckpoint | None:
         source = self._settings.restore_from
@@ -131,22 +159,37 @@ class _Restore:
         if not (len(self._disks) == 1 and any(self._ranks.run_step(self._use_local_checkpoint))):
             self._ranks.run_step(self._wait_for_pushes)
             self._fetch_newest_step(None if source in (NEW_JOB, OUTBOX) else source)
-        # The leaders have written their records before the last step ended.
-        return read_newest_checkpoint()
+        results = dict(self._ranks.gather_values((get_global_rank(), self._result)))
+        return results[self._disks[self._disk_index][0].rank]
+
+    def _record_result(self, checkpoint: LocalCheckpoint | None) -> None:
+        self._result = checkpoint
+        is_own_step = checkpoint is not None and checkpoint.label != _INITIAL_LABEL
+        with lock_records():
+            if read_newest_checkpoint() != self._first_record:
+                return  # This is an evaluation beside a job, which has saved a later step meanwhile.
+            if not (is_own_step and checkpoint == self._first_record and step_rules.read_baseline()):
+                step_rules.record_restored_step(checkpoint if is_own_step else None, self._disk_index == 0)
+            if checkpoint:
+                _record_restored_label(checkpoint)
+            else:
+                write_last_label(read_last_label() or _INITIAL_LABEL)
+            write_newest_checkpoint(checkpoint)
 
     def _use_local_checkpoint(self) -> bool:
-        """A job on one disk need not wait for its pushes, unless the archive has a later step."""
-        newest = read_newest_checkpoint()
+        """A job on one disk need not wait for its pushes, if they continue the archive's newest step."""
+        newest = self._first_record
         if not self._is_leader or newest is None or not _is_whole(newest):
             return False
         if self._settings.restore_from != OUTBOX:
             if newest.label == _INITIAL_LABEL:  # An earlier launch may have had another --restore-from.
                 return False
+            # In this order, a step that is neither pending nor the archive's newest has been deleted.
+            is_pending = self._pulls.is_step_pending(newest.label)
             step = self._pulls.request_step(f"groups/{self._settings.stream}/latest")
-            if step and (
-                step.label.history_id != newest.label.history_id or step.label[:2] > newest.label[:2]
-            ):
-                return False
+            if not (step and step.label == newest.label):
+                if not is_pending or (step and not newest.label.is_continuation_of(step.label)):
+                    return False
         self._use_whole_checkpoint(newest)
         return True
 
@@ -155,7 +198,10 @@ class _Restore:
         if not self._is_leader:
             return
         command = self._settings.build_drain_command(once=True, timeout=self._settings.timeout)
-        if status := subprocess.call(command, stdin=subprocess.DEVNULL, stdout=2):
+        status = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=2)
+        if status == EXIT_FAILED:  # It may have moved a damaged entry out of the way of later ones.
+            status = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=2)
+        if status:
             raise ObtError(
                 f"cannot restore: draining {self._settings.outbox} has failed with status {status}"
             )
@@ -172,11 +218,18 @@ class _Restore:
             step = next(filter(None, selections), None)
             if step and step == deleted_step:
                 raise ObtError(f"cannot restore: the archive does not deliver every rank of {step.path}")
+            self._report_skipped_step(step)
             if step is None:
                 self._ranks.run_step(self._record_empty_result)
             if step is None or self._fetch_step(step):
                 return
             deleted_step = step
+
+    def _report_skipped_step(self, step: ArchivedStep | None) -> None:
+        local = self._first_record
+        if self._is_leader and local and local.label != _INITIAL_LABEL and local.is_intact():
+            if step is None or step.label[:2] < local.label[:2]:
+                print_message(f"{local.path} is not restored, because it is no complete step of the archive")
 
     def _request_newest_step(self, initial_source: str | None) -> ArchivedStep | None:
         step = self._pulls.request_step(f"groups/{self._settings.stream}/latest")
@@ -188,8 +241,7 @@ class _Restore:
 
     def _record_empty_result(self) -> None:
         if self._is_leader:
-            write_newest_checkpoint(None)
-            write_last_label(read_last_label() or _INITIAL_LABEL)
+            self._record_result(None)
 
     def _fetch_step(self, step: ArchivedStep) -> bool:
         """Each rank of the step crosses the uplink at most once. Returns False if one is deleted."""
@@ -248,7 +300,7 @@ class _Restore:
         if checkpoint.has_other_files:
             self._record_parts(checkpoint.label, {0: part}, has_other_files=True)
         else:
-            _record_result(checkpoint)
+            self._record_result(checkpoint)
 
     def _record_parts(self, label: StepLabel, parts: dict[int, Part], has_other_files: bool) -> None:
         path, files = parts[0]
@@ -257,4 +309,4 @@ class _Restore:
             path = link_parts(parts, own_rank, self._settings.get_state_path("restored") / path.name)
             files = list_files(path)
         disk_position = self._disk_position if len(parts) > 1 else None
-        _record_result(LocalCheckpoint(label, path, files, disk_position=disk_position))
+        self._record_result(LocalCheckpoint(label, path, files, disk_position=disk_position))

@@ -2,81 +2,118 @@
 
 import collections
 import contextlib
+import dataclasses
 import itertools
 import os
-import threading
 from collections.abc import Callable, Iterator
 from concurrent import futures
 from concurrent.futures import Future
 from pathlib import Path
-from typing import Literal
+from typing import NamedTuple
 
-from . import commit_hold
-from .client import ObtError, StrPath
-from .committer import GroupRank, log_failed_commit, report_last_checkpoint, start_commit, wait_for_commit
-from .disks import Disk, read_rank_state, select_members, split_by_disk
-from .files import (
-    Listing,
-    detach_files,
-    find_written_files,
-    hash_file,
-    list_files,
-    select_covering_paths,
-    to_local_path,
+from . import held_commits, split_steps, step_rules, training
+from .client import ObtError, StrPath, print_message
+from .committer import (
+    WEIGHTS_ONLY_PREFIX,
+    Commit,
+    GroupRank,
+    log_failed_commit,
+    report_last_checkpoint,
+    start_commit,
+    wait_for_commits,
 )
+from .contents import Contents, merge_contents, read_contents
+from .disks import Disk, read_rank_state, select_members, split_by_disk
+from .files import Listing, detach_files, find_written_files, hash_file, list_files, to_local_path
+from .held_commits import Event
 from .history import (
     LocalCheckpoint,
+    StepLabel,
     create_next_label,
     parse_step_number,
+    read_export_label,
     read_last_label,
+    write_export_label,
     write_last_label,
     write_newest_checkpoint,
 )
-from .late_files import forget_commit, release_last_commit
+from .open_saves import enclose_saves, get_signal_depth, join_open_save
+from .overwrite_guard import protect_files
 from .ranks import Ranks, get_distributed, get_global_rank, get_world_size
 from .settings import get_settings
+from .step_rules import SaveIntent
+from .training import StateSummary
 
 # The last result of restore(). They are in the environment, so that DCP's writer process has them too.
 RESTORED_STEP_VARIABLE = "OBT_RESTORED_STEP"
 RESTORED_PATH_VARIABLE = "OBT_RESTORED_PATH"
-_MAXIMUM_OPEN_FILE_COUNT = 256
+
+_reported_export_series: set[str] = set()
 
 # Receives a function, and calls it in a background thread once an asynchronous writer has finished.
 Scheduler = Callable[[Callable[[], None]], Future[None]]
 
 
+class _DiskReport(NamedTuple):
+    """What a leader knows of a written save."""
+
+    contents: Contents
+    old_versions: set[tuple[str, str]]
+    required_names: list[str]
+    labels: list[StepLabel | None]  # The last of a step, and of an export.
+
+
+class Verdict(NamedTuple):
+    contents: Contents  # Of all disks.
+    label: StepLabel
+    is_export: bool
+    # Why it is an export, or would be one without the files that it awaits.
+    export_reason: str | None
+    awaits_files: bool
+
+
+def create_intent(
+    path: Path,
+    state: StateSummary | None = None,
+    job_step: int | None = None,
+    is_weights_only: bool | None = None,
+    is_framework_state: bool = False,
+) -> SaveIntent:
+    return SaveIntent(
+        parse_step_number(path.name) if job_step is None else job_step,
+        is_weights_only,
+        is_framework_state,
+        training.get_step_count(),
+        state.has_trained_parameters if state else None,
+        get_signal_depth() > 0,
+    )
+
+
 class Save:
     """Every rank of `ranks` calls begin(), writes its files, and calls finish(). The leaders commit."""
 
-    def __init__(
-        self,
-        path: StrPath,
-        ranks: Ranks,
-        *,
-        job_step: int | None = None,
-        is_weights_only: bool = False,
-        should_commit: bool = True,
-        is_held: bool = False,
-    ) -> None:
-        self.path = to_local_path(path)
+    # Whether the job may add files to the checkpoint after finish().
+    can_be_continued = False
+
+    def __init__(self, path: Path, ranks: Ranks, intent: SaveIntent, should_commit: bool = True) -> None:
+        self.path = path
+        self.ranks = ranks
+        self.intent = intent
         # Set it before finish() if the files are not yet written then. Only rank 0 may write them.
         self.scheduler: Scheduler | None = None
-        self.job_step = parse_step_number(self.path.name) if job_step is None else job_step
-        self._ranks = ranks
-        self._is_weights_only = is_weights_only
+        # What saves during this one have written outside `path`.
+        self.outside_paths: set[Path] = set()
         self._should_commit = should_commit
-        self._is_held = is_held
         self._rank = get_global_rank()
         self._disks: list[Disk] = []
         self._files_before: Listing = {}
         self._files_after: Listing = {}
-        # The part of _files_after that this disk commits, and the paths that cover it. No paths: all of it.
-        self._own_files: Listing = {}
-        self._child_names: list[str] = []
+        # The part of _files_after that another disk commits.
+        self._outdated_names: set[str] = set()
 
     def begin(self) -> None:
         """No rank returns before the leaders have made `path` safe to overwrite."""
-        reports = self._ranks.run_step(lambda: (read_rank_state(), os.environ.get(RESTORED_STEP_VARIABLE)))
+        reports = self.ranks.run_step(lambda: (read_rank_state(), os.environ.get(RESTORED_STEP_VARIABLE)))
         states = sorted(state for state, _ in reports)
         if states[0].rank != 0:
             raise ObtError(
@@ -96,21 +133,22 @@ class Save:
                 f"--keep-latest is refused for a job with {len(self._disks)} outboxes, because they would "
                 "drop different steps"
             )
-        run_id = states[0].run_id
-        last_labels = [state.last_label for state in states if state.last_label]
-        last_label = max(last_labels, key=lambda label: (label.run_id == run_id, label), default=None)
-        self.label = create_next_label(last_label, run_id, self.job_step)
-        self._ranks.run_step(self._prepare_save)
+        self.ranks.run_step(self._prepare_save)
 
     def finish(self) -> None:
         """Without a scheduler, no rank returns before the checkpoint is captured."""
         global background_save
         if not self._should_commit:
             return
-        if not any(self._ranks.gather_values(self.scheduler is not None)):
-            self._commit_files(self._ranks, self._disks)
+        reports = self.ranks.gather_values((self.scheduler is not None, self.outside_paths))
+        if not any(has_scheduler for has_scheduler, _ in reports):
+            self._commit_files(self.ranks, self._disks)
         elif self.scheduler and self._rank == 0:
             background_save = self.scheduler(self._commit_in_background)
+        if self._is_leader():
+            for path in sorted(set().union(*(paths for _, paths in reports))):
+                if not any(path.is_relative_to(other) for other in self.outside_paths - {path}):
+                    commit_export(path, should_wait=False)
 
     def is_replaced_by_writer(self, name: str) -> bool:
         """Whether the writer gives `name` a new inode, so that it cannot overwrite the outbox's link."""
@@ -119,8 +157,14 @@ class Save:
     def is_written_only_in_saves(self, name: str, written_files: Listing) -> bool:
         return name in written_files
 
-    def record_files(self, files: Listing) -> None:
-        """Each leader calls this before the commit, with what its disk has at `path`."""
+    def start_disk_commit(self, commit: Commit, verdict: Verdict, is_member: bool) -> None:
+        """Each leader calls this, also if its disk has no file to commit."""
+        if is_member:
+            start_commit(commit)
+        if not verdict.is_export:
+            step_rules.record_step(
+                self.path, self.intent, verdict.contents, commit.files if is_member else {}
+            )
 
     def _is_leader(self) -> bool:
         return any(disk[0].rank == self._rank for disk in self._disks)
@@ -128,8 +172,6 @@ class Save:
     def _prepare_save(self) -> None:
         if self._should_commit:
             report_last_checkpoint()
-            if self._is_leader() and (len(self._disks) > 1 or not self._is_weights_only):
-                write_last_label(self.label)
         if self._is_leader():
             detach_files(self.path, itertools.filterfalse(self.is_replaced_by_writer, list_files(self.path)))
         self._files_before = list_files(self.path)
@@ -151,16 +193,21 @@ class Save:
                     "obt.commit(path) once it has finished"
                 )
             launch_names = {rank: names for rank, _, names in reports}
-            self._select_own_files(member_ranks, written_files, launch_names)
-            versions = ranks.run_step(
-                lambda: (
-                    self._hash_old_files(launch_names[self._rank]) if self._rank in member_ranks else set()
-                )
-            )
-            _check_old_files(set().union(*versions))
+            if self._rank in member_ranks:
+                self._find_outdated_names(member_ranks, written_files, launch_names)
+            results = ranks.run_step(lambda: self._inspect_disk(member_ranks, launch_names[self._rank]))
+            disk_reports = [report for report in results if report]
+            _check_old_files(set().union(*(report.old_versions for report in disk_reports)))
         except ObtError as error:
             raise ObtError(f"cannot commit {self.path}: {error}") from None
-        ranks.run_step(lambda: self._commit_own_files(member_ranks, written_files))
+        verdicts = ranks.run_step(
+            lambda: self._judge_save(disk_reports) if self._rank == disks[0][0].rank else None
+        )
+        verdict = next(filter(None, verdicts))
+        if len(disks) > 1:  # A later launch must not reuse the label of which one disk has committed a rank.
+            ranks.run_step(lambda: self._record_label(verdict, member_ranks))
+        ranks.run_step(lambda: self._commit_own_files(verdict, member_ranks, written_files))
+        protect_files(self._files_after)
 
     def _list_written_files(self) -> tuple[int, Listing, set[str]]:
         """Returns the rank, the files of this save, and all that this launch has written."""
@@ -174,23 +221,68 @@ class Save:
         }
         return self._rank, written_files, launch_names
 
-    def _select_own_files(
+    def _find_outdated_names(
         self, member_ranks: list[int], written_files: dict[int, Listing], launch_names: dict[int, set[str]]
     ) -> None:
         """An earlier launch may have left another rank's files under a reused path."""
-        self._own_files = self._files_after
-        if self._rank not in member_ranks:
-            return
         # Another disk's version is newer if only that disk has written it in this save, or in this launch.
-        outdated_names: set[str] = set()
         for rank in member_ranks:
-            outdated_names |= written_files[rank].keys() - written_files[self._rank].keys()
-            outdated_names |= launch_names[rank] - launch_names[self._rank]
-        if outdated_names := outdated_names & self._files_after.keys():
-            self._child_names = select_covering_paths(self._files_after, outdated_names)
-            self._own_files = {
-                name: version for name, version in self._files_after.items() if name not in outdated_names
-            }
+            self._outdated_names |= written_files[rank].keys() - written_files[self._rank].keys()
+            self._outdated_names |= launch_names[rank] - launch_names[self._rank]
+        self._outdated_names &= self._files_after.keys()
+
+    def _inspect_disk(self, member_ranks: list[int], launch_names: set[str]) -> _DiskReport | None:
+        if not self._is_leader():
+            return None
+        is_member = self._rank in member_ranks
+        baseline = step_rules.read_baseline()
+        names = self._files_after.keys() - self._outdated_names if is_member else set()
+        files = {name: self._files_after[name] for name in names}
+        if baseline and self.can_be_continued:
+            files = baseline.select_current_files(files)
+        return _DiskReport(
+            read_contents(self.path, files),
+            self._hash_old_files(launch_names) if is_member else set(),
+            baseline.required_names if baseline and is_member else [],
+            [read_last_label(), read_export_label()],
+        )
+
+    def _judge_save(self, reports: list[_DiskReport]) -> Verdict:
+        contents = merge_contents(report.contents for report in reports)
+        baseline = step_rules.read_baseline()
+        reason = step_rules.find_export_reason(self.path, self.intent, contents, baseline)
+        awaits_files = (
+            self.can_be_continued
+            and any(name not in contents.files for report in reports for name in report.required_names)
+            and step_rules.can_be_completed(self.path, self.intent, contents, baseline)
+        )
+        is_export = reason is not None and not awaits_files
+        if is_export:
+            step_rules.record_export(self.path, self.intent)
+        series = step_rules.format_series(self.path)
+        if is_export and not self.intent.is_weights_only and series not in _reported_export_series:
+            _reported_export_series.add(series)
+            print_message(
+                f"{self.path} is archived as {WEIGHTS_ONLY_PREFIX}{self.path.name}, and restore() will not "
+                f"return it, because {reason}; if the job resumes from it, save it inside "
+                "`with obt.checkpoint(path, weights_only=False):`"
+            )
+        states = sorted(state for disk in self._disks for state in disk)
+        labels = [label for report in reports for label in report.labels[: 1 + is_export]]
+        if self.scheduler:  # The other disks take no part in this commit.
+            labels += [state.last_label for state in states]
+        run_id = states[0].run_id
+        last_label = max(
+            filter(None, labels), key=lambda label: (label.run_id == run_id, label), default=None
+        )
+        label = create_next_label(last_label, run_id, self.intent.job_step)
+        return Verdict(contents, label, is_export, reason, awaits_files)
+
+    def _record_label(self, verdict: Verdict, member_ranks: list[int]) -> None:
+        if self._is_leader() and not verdict.is_export:
+            write_last_label(verdict.label)
+        elif self._is_leader() and len(member_ranks) > 1:
+            write_export_label(verdict.label)
 
     def _hash_old_files(self, launch_names: set[str]) -> set[tuple[str, str]]:
         """Returns the name and SHA-256 of each version of a file that only earlier launches have written."""
@@ -199,7 +291,8 @@ class Save:
         if restored_path.name == self.path.name and restored_path != self.path:
             roots.append(restored_path)
         # DCP's metadata names only the files of its own save.
-        names = [name for name in self._own_files.keys() - launch_names if not name.endswith(".distcp")]
+        old_names = self._files_after.keys() - self._outdated_names - launch_names
+        names = [name for name in old_names if not name.endswith(".distcp")]
         if not names or len(roots) == len(self._disks) == 1:
             return set()
         return {
@@ -208,38 +301,48 @@ class Save:
             for name, version in list_files(root, child_names=names).items()
         }
 
-    def _commit_own_files(self, member_ranks: list[int], written_files: dict[int, Listing]) -> None:
+    def _commit_own_files(
+        self, verdict: Verdict, member_ranks: list[int], written_files: dict[int, Listing]
+    ) -> None:
         if not self._is_leader():
             return
+        self._record_label(verdict, member_ranks)
         written = written_files[self._rank]
-        self.record_files(self._files_after)
-        if self._rank not in member_ranks:
-            if not self._is_weights_only:
-                # A disk that shares its files with the only member has the whole checkpoint.
-                is_whole = len(member_ranks) == 1 and written == written_files[member_ranks[0]]
-                newest = LocalCheckpoint(self.label, self.path, self._own_files)
-                write_newest_checkpoint(newest if is_whole else None)
-            return
-        other_names = [name for name in self._own_files if not self.is_written_only_in_saves(name, written)]
-        with _select_capture_method(self.path, other_names) as method:
-            start_commit(
-                self.path,
-                self._own_files,
-                self._create_group_rank(member_ranks),
-                method,
-                self._is_weights_only,
-                self._child_names,
-                self._is_held,
-            )
+        is_member = self._rank in member_ranks
+        if not is_member and not verdict.is_export:
+            # A disk that shares its files with the only member has the whole checkpoint.
+            is_whole = len(member_ranks) == 1 and written == written_files[member_ranks[0]]
+            newest = LocalCheckpoint(verdict.label, self.path, self._files_after)
+            write_newest_checkpoint(newest if is_whole else None)
+        # An export must not become the newest step of the group from which the job resumes.
+        group = get_settings().stream + "-weights-only" * verdict.is_export
+        rank = member_ranks.index(self._rank) if is_member else 0
+        is_grouped = not verdict.is_export or len(member_ranks) > 1
+        # A link to a file of a save is safe even if the name is reused, because the next save detaches it.
+        commit = Commit(
+            self.path,
+            self._files_after,
+            GroupRank(group, verdict.label, rank, len(member_ranks)) if is_grouped else None,
+            verdict.is_export,
+            method="link",
+            copied_names=[
+                name for name in self._files_after if not self.is_written_only_in_saves(name, written)
+            ],
+        )
+        self.start_disk_commit(
+            commit.select_files(self._files_after, self._outdated_names), verdict, is_member
+        )
 
-    def _create_group_rank(self, member_ranks: list[int]) -> GroupRank | None:
-        group, label = get_settings().stream, self.label
-        if self._is_weights_only:
-            if len(member_ranks) == 1:
-                return None
-            # It must not become the newest step of the group from which the job resumes.
-            group += "-weights-only"
-        return GroupRank(group, label, member_ranks.index(self._rank), len(member_ranks))
+
+class _FinishedSave(Save):
+    """Files that the job has written without begin(), so that it may overwrite them without it too."""
+
+    def commit_files(self) -> None:
+        self._disks = [[read_rank_state()]]
+        self._commit_files(self.ranks, self._disks)
+
+    def start_disk_commit(self, commit: Commit, verdict: Verdict, is_member: bool) -> None:
+        super().start_disk_commit(dataclasses.replace(commit, method=None), verdict, is_member)
 
 
 def _check_old_files(versions: set[tuple[str, str]]) -> None:
@@ -251,28 +354,6 @@ def _check_old_files(versions: set[tuple[str, str]]) -> None:
         )
 
 
-@contextlib.contextmanager
-def _select_capture_method(path: Path, other_names: list[str]) -> Iterator[Literal["link"] | None]:
-    """A link to a file of a save is safe even if the name is reused, because the next save detaches it.
-
-    The job may overwrite its other files at any time. `obt commit` copies those that are open for writing.
-    """
-    paths = [path / name for name in other_names]
-    if paths and (
-        parse_step_number(path.name) is not None
-        or len(paths) > _MAXIMUM_OPEN_FILE_COUNT
-        or not all(os.access(file_path, os.W_OK) and file_path.is_file() for file_path in paths)
-    ):
-        yield None
-        return
-    with contextlib.ExitStack() as stack:
-        for file_path in paths:
-            stack.callback(os.close, os.open(file_path, os.O_WRONLY))
-        yield "link"
-
-
-# The paths of the saves that are open, each with the id of its thread.
-_open_saves: list[tuple[Path, int]] = []
 # The last asynchronous save. It completes once its checkpoint is captured.
 background_save: Future[None] | None = None
 
@@ -284,84 +365,94 @@ def wait_for_background_save() -> None:
 
 def wait_for_previous_save() -> None:
     wait_for_background_save()
-    release_last_commit()
-    commit_hold.wait_for_release()
-    wait_for_commit()
+    held_commits.end_checkpoint(Event.SAVE)
+    wait_for_commits()
 
 
-def is_inside_open_save(path: Path) -> bool:
-    """Whether the calling thread writes `path` as part of an enclosing save."""
-    thread_id = threading.get_ident()
-    return any(owner == thread_id and path.is_relative_to(parent) for parent, owner in list(_open_saves))
+def commit_export(path: Path, should_wait: bool = True) -> None:
+    """Archives what this disk has at `path` outside the group, without the other ranks."""
+    try:
+        if files := list_files(path):
+            start_commit(Commit(path, files, is_weights_only=True), should_wait)
+    except (ObtError, OSError) as error:
+        log_failed_commit(error)
+
+
+def end_previous_checkpoint(path: Path, ranks: Ranks, state: StateSummary | None = None) -> None:
+    """All ranks call this before a save to `path`. It refuses a save that is only a part of a step."""
+    wait_for_background_save()  # Its writer may use the process group.
+    # After this barrier, no rank still writes the previous checkpoint.
+    other_paths = ranks.gather_values(state and split_steps.find_other_part(path, state))
+    if other_paths[0] and all(other_paths):
+        held_commits.cancel_commit(other_paths[0])
+        split_steps.forget_saves()
+        error = ObtError(f"{other_paths[0]} and {path} are parts of one step; {split_steps.REMEDY}")
+        log_failed_commit(error)
+        raise error
+    ranks.run_step(lambda: held_commits.end_checkpoint(Event.SAVE, path))
 
 
 @contextlib.contextmanager
-def enclose_saves(path: Path) -> Iterator[None]:
-    """Keeps the calling thread's saves below `path` from committing."""
-    entry = (path, threading.get_ident())
-    _open_saves.append(entry)
+def _log_failure(path: Path) -> Iterator[None]:
+    """The job may catch the error, and a signal handler may exit with 0 as if `path` were committed."""
     try:
         yield
-    finally:
-        _open_saves.remove(entry)
-
-
-@contextlib.contextmanager
-def report_exit_during_save(path: Path) -> Iterator[None]:
-    """A signal handler may save to the same path, and exit with 0 as if that were committed."""
-    try:
-        with enclose_saves(path):
-            yield
     except SystemExit:
         log_failed_commit(ObtError(f"{path} is not committed: the job has exited during that save"))
+        raise
+    except ObtError as error:
+        log_failed_commit(error)
         raise
 
 
 @contextlib.contextmanager
-def commit_on_success(save: Save) -> Iterator[None]:
+def commit_on_success(save: Save, state: StateSummary | None = None) -> Iterator[None]:
     """Commits `save` after the body, unless the body raises or `save` is part of an enclosing save."""
-    if is_inside_open_save(save.path):
+    if join_open_save(save.path):
         yield
         return
-    wait_for_background_save()
-    release_last_commit()
-    forget_commit(save.path)
-    save.begin()
-    with report_exit_during_save(save.path):
-        yield
-    save.finish()
+    end_previous_checkpoint(save.path, save.ranks, state)
+    with _log_failure(save.path):
+        save.begin()
+        with enclose_saves(save.path, save.outside_paths):
+            yield
+        save.finish()
 
 
-def checkpoint(path: StrPath) -> contextlib.AbstractContextManager[None]:
-    """Commits the file or directory `path` once every rank has left the `with` block. All ranks call this."""
+def checkpoint(path: StrPath, *, weights_only: bool | None = None) -> contextlib.AbstractContextManager[None]:
+    """Commits the file or directory `path` once every rank has left the `with` block. All ranks call this.
+
+    With weights_only=True, restore() never returns it. With False it is a step, even if it holds less than
+    the previous one.
+    """
     get_settings()
     if get_distributed() is None and get_world_size() > 1:
         raise ObtError(
             f"obt.checkpoint() cannot wait for WORLD_SIZE={get_world_size()} ranks without "
             "torch.distributed; call obt.commit(path) on rank 0, after all ranks have written"
         )
-    return commit_on_success(Save(path, Ranks(is_distributed=True)))
+    local_path = to_local_path(path)
+    intent = create_intent(local_path, is_weights_only=weights_only)
+    return commit_on_success(Save(local_path, Ranks(is_distributed=True), intent))
 
 
-def commit(path: StrPath, *, weights_only: bool = False) -> None:
+def commit(path: StrPath, *, weights_only: bool | None = None) -> None:
     """Commits a file or directory that every rank has finished writing. Only rank 0 calls this.
 
-    With weights_only=True, restore() never returns it.
+    weights_only is as for checkpoint().
     """
-    settings = get_settings()
+    get_settings()
     local_path = to_local_path(path)
     if (rank := get_global_rank()) != 0:
         raise ObtError(
             f"obt.commit({str(path)!r}) was called on rank {rank}; call it on rank 0 only, after all ranks "
             "have written, or use `with obt.checkpoint(path):` on all ranks"
         )
-    if is_inside_open_save(local_path):
+    if join_open_save(local_path):
         return
-    wait_for_previous_save()
-    forget_commit(local_path)
-    group_rank = None
-    if not weights_only:
-        label = create_next_label(read_last_label(), settings.run_id, parse_step_number(local_path.name))
-        write_last_label(label)
-        group_rank = GroupRank(settings.stream, label, 0, 1)
-    start_commit(local_path, list_files(local_path), group_rank, is_weights_only=weights_only)
+    wait_for_background_save()
+    held_commits.cancel_commit(local_path)
+    held_commits.end_checkpoint(Event.SAVE)
+    intent = create_intent(local_path, is_weights_only=weights_only)
+    with _log_failure(local_path):
+        _FinishedSave(local_path, Ranks(is_distributed=False), intent).commit_files()

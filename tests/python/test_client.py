@@ -79,3 +79,13 @@ def test_pip_installs_a_working_package(fleet, tmp_path):
 
     assert str(tmp_path / "installed") in output
     assert fleet.list_archived_names() == ["step-1"]
+
+
+def test_methods_take_the_options_of_groups_and_ground_requests(connect, tmp_path):
+    (tmp_path / "shard").write_text("samples")
+    labels = {"run_id": "a1", "history_id": "h1", "lineage": "a1"}
+    push = connect("sat-01").push(tmp_path / "shard", "run", group="run", step=1, **labels)
+    assert labels.items() <= push["group"].items()
+    connect("archive-1").run_command("put", str(tmp_path / "shard"), "corpus/0")
+    assert connect("sat-01").pull("corpus/", "data", wait=True)["state"] == "visible"
+    assert connect("archive-1").pull("corpus/0", "other", to="sat-02")["node"] == "sat-02"

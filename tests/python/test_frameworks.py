@@ -126,37 +126,32 @@ def test_part_of_a_checkpoint_is_never_committed(fleet):
                 output
             )
     assert len(re.findall("ERROR (one_rank|subgroup) .* saved by 1 of the job's 2 ranks", output)) == 4
-    assert fleet.list_archived_names() == ["step-5", "step-6.ckpt", "step-7"]
+    assert "ERROR own_paths rank=0" in output and "ERROR own_paths rank=1" in output
+    assert fleet.list_archived_names() == ["step-5", "step-6.ckpt", "step-7", "weights-only-gathered"]
     files = hash_files(fleet.list_archive()[0])
     assert files == hash_files(fleet.get_job_directory() / "step-5")
     assert {"rank1.txt", "model/.metadata", "loader1/.metadata"} <= files.keys()
 
 
-def test_job_that_continues_a_dcp_checkpoint_fails_and_cancels_its_commit(fleet):
+def test_dcp_checkpoint_includes_what_its_job_adds_and_a_step_in_two_paths_fails(fleet):
     output = fleet.start_ranks("checkpoint_parts_job.py").wait(expected_status=1)
     fleet.drain_outbox()  # torchrun ends the draining rank when the other has failed.
 
-    errors = re.findall(r"ERROR (\S+) rank=0: groups/run/\d+@\w+ \S+ is incomplete: (.*?);", output)
-    late_file_error = "the job wrote late after the DCP save"
-    directory = fleet.get_job_directory()
-    assert errors == [
-        ("optimizer_step", late_file_error),
-        ("renamed", late_file_error),
-        ("same_directory", f"{directory}/out/step-4/ema is a second DCP save of that step"),
-        ("other_keys", f"{directory}/parts/optimizer is a second DCP save of that step"),
-        ("next_save", late_file_error),
-        ("overwritten", late_file_error),
-    ], output
-    assert len(re.findall(r"ERROR \S+ rank=1", output)) == len(errors)
-    assert re.search("out/step-1. is incomplete: the job wrote evaluation", output), output
+    errors = re.findall(r"ERROR (\S+) rank=(\d): \S+ and \S+ are parts of one step", output)
+    assert sorted(errors) == [(case, rank) for case in ("other_keys", "two_models") for rank in "01"], output
+    assert output.count("ERROR ") == len(errors)
     dcp_names = {".metadata", "__0_0.distcp", "__1_0.distcp"}
     paths = fleet.list_archive()
     assert [(path.name, {child.name for child in path.iterdir()}) for path in paths] == [
         ("step-1", dcp_names | {"early"}),
-        ("best", dcp_names),
-        *[("last", dcp_names | {"early"})] * 2,
-    ]
-    assert [(path / "early").read_text() for path in paths[-2:]] == ["1", "2"]
+        ("weights-only-best", dcp_names),
+        ("step-2", dcp_names | {"early", "late"}),
+        ("step-3", dcp_names | {"early", "late"}),
+        ("step-4", {"early", "late", "model", "ema"}),
+        *[("last", dcp_names | {"early", "late"})] * 2,
+    ], output
+    assert (paths[2] / "early").read_text() == "evaluated"
+    assert [(path / "early").read_text() + (path / "late").read_text() for path in paths[-2:]] == ["11", "22"]
 
 
 def test_dcp_save_from_which_a_signal_handler_exits_is_not_committed(fleet):
@@ -254,22 +249,23 @@ def test_optimizer_step_and_own_files_during_an_asynchronous_save_to_a_reused_na
     ],
     ids=["optimizer_step", "exit", "second_part"],
 )
-def test_restore_skips_a_dcp_checkpoint_that_its_job_has_continued(fleet, continuation):
+def test_restore_returns_a_dcp_checkpoint_with_what_its_job_has_added(fleet, continuation):
     source = f"""
         optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))])
         dcp.save(state, checkpoint_id="step-1/model")
         optimizer.step()
-        while not pathlib.Path(".obt/sat-01/run/.job/commits.log").read_text():
+        while " 0\\n" not in pathlib.Path(".obt/sat-01/run/.job/commits.log").read_text():
             time.sleep(0.05)  # The commit needs neither another save nor the exit.
         dcp.save(state, checkpoint_id="step-2/model")
         {continuation}
     """
     job = fleet.start_script(f"        import time{DCP_PRELUDE}{source}", python=FRAMEWORK_PYTHON)
-    assert "step-2 is not committed" in job.wait(expected_status=1)
-    assert fleet.list_archived_names() == ["step-1"]
+    job.wait()
+    expected_paths = [job.directory / "step-1", job.directory / "step-2"]
+    assert list(map(hash_files, fleet.list_archive())) == list(map(hash_files, expected_paths))
     for node in "sat-01", "sat-02":
         output = fleet.start_script("obt.restore()", node=node).wait()
-        assert re.search("resuming from .*/step-1$", output, re.MULTILINE), output
+        assert re.search("resuming from .*/step-2$", output, re.MULTILINE), output
 
 
 def test_commit_by_rank_0_replaces_a_continued_dcp_checkpoint_and_overrides_a_waiting_rank(fleet, tmp_path):
@@ -284,6 +280,7 @@ def test_commit_by_rank_0_replaces_a_continued_dcp_checkpoint_and_overrides_a_wa
         "dist.barrier()\n"
         "dcp.save({'weights': torch.ones(1)}, checkpoint_id='step-3')\n"
         "if dist.get_rank() == 0:\n"
+        "    torch.save(3, 'step-3/extra.pt')\n"
         "    torch.save(1, 'model.pt')\n"
         "    obt.commit('model.pt', weights_only=True)\n"
         "dist.barrier()\n"
@@ -297,23 +294,78 @@ def test_commit_by_rank_0_replaces_a_continued_dcp_checkpoint_and_overrides_a_wa
 def test_late_file_of_a_killed_job_cancels_its_commit(fleet):
     source = "        dcp.save(state, checkpoint_id='step-1'); open('step-1/late', 'w'); os._exit(0)"
     fleet.start_script(DCP_PRELUDE + source, python=FRAMEWORK_PYTHON).wait()
-    wait_until(lambda: (fleet.get_job_directory() / ".obt/sat-01/run/.job/commits.log").read_text())
+    wait_until(lambda: " 5\n" in (fleet.get_job_directory() / ".obt/sat-01/run/.job/commits.log").read_text())
     output = fleet.start_script("obt.restore()").wait()
     assert "step-1 is not committed" in output and "there is no checkpoint" in output
     assert fleet.list_archived_names() == []
 
 
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="the optimizer step releases the commit")
-def test_no_archived_step_lacks_a_file_that_follows_the_next_optimizer_step(fleet):
+def test_file_that_follows_the_next_optimizer_step_reaches_the_newest_step(fleet):
+    source = """
+        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))])
+        for step in range(1, 4):
+            dcp.save(state, checkpoint_id=f"step-{step}")
+            optimizer.step()
+            if step < 3:
+                pathlib.Path(f"step-{step}/late").touch()
+                optimizer.step()
+        os.killpg(0, 9)
+    """
+    fleet.start_script(DCP_PRELUDE + source, python=FRAMEWORK_PYTHON).wait(expected_status=-9)
+    fleet.drain_outbox()
+    assert fleet.list_archived_names() == ["step-1", "step-2", "weights-only-step-3"]
+    assert "late" in hash_files(fleet.list_archive()[1])
+
+
+def test_file_that_follows_the_only_steps_commit_is_committed_at_the_exit(fleet):
     source = """
         dcp.save(state, checkpoint_id="step-1")
         torch.optim.SGD([torch.nn.Parameter(torch.ones(1))]).step()
         pathlib.Path("step-1/late").touch()
     """
-    output = fleet.start_script(DCP_PRELUDE + source, python=FRAMEWORK_PYTHON).wait(expected_status=1)
-    assert "is incomplete: the job wrote late" in output
-    for path in fleet.list_archive():
-        (path / "late").read_bytes()
+    fleet.start_script(DCP_PRELUDE + source, python=FRAMEWORK_PYTHON).wait()
+    fleet.list_archive()
+    fleet.start_script("assert os.path.exists(obt.restore() + '/late')", node="sat-02").wait()
+
+
+def test_file_that_only_the_first_dcp_checkpoint_has_is_not_required(fleet):
+    source = """
+        from torch.distributed.checkpoint.format_utils import torch_save_to_dcp
+        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))])
+        state["optimizer"] = optimizer.state_dict()
+        os.mkdir("step-1"); torch.save(state, "step-1/base.pt")
+        torch_save_to_dcp("step-1/base.pt", "converted/step-100")
+        for step in 1, 2, 3:
+            optimizer.step()
+            dcp.save(state, checkpoint_id=f"step-{step}")
+    """
+    fleet.start_script(DCP_PRELUDE + source, python=FRAMEWORK_PYTHON).wait()
+    assert fleet.list_archived_names() == ["weights-only-step-100", "step-1", "step-2", "step-3"]
+
+
+def test_best_model_with_additional_keys_displaces_no_later_step_and_survives_an_overwrite(fleet):
+    source = """
+        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))])
+        state = {"weights": torch.ones(2_000_000), "optimizer": optimizer.state_dict()}
+        for name in "best", "step-1", "best", "step-2", "top-step-3", "step-4", "step-5":
+            optimizer.step()
+            with obt.checkpoint(name):
+                torch.save(state if name.startswith("step") else state | {"loss": 1.0}, name)
+        torch.save({}, "step-5")
+    """
+    fleet.kill_node("sat-01")
+    fleet.start_script(DCP_PRELUDE + source, "--timeout=0", python=FRAMEWORK_PYTHON).wait(expected_status=1)
+    fleet.restart_node("sat-01")
+    fleet.drain_outbox()
+    assert fleet.list_archived_names() == [
+        "best",
+        "step-1",
+        "best",
+        "step-2",
+        "top-step-3",
+        "step-4",
+        "step-5",
+    ]
 
 
 def test_renamed_dcp_checkpoint_is_restored_in_place_and_a_file_beside_it_is_named_once(fleet):
@@ -332,6 +384,7 @@ def test_stock_writers_reuse_a_name_without_a_copy(fleet):
     source = """
         import lightning.fabric
         fabric = lightning.fabric.Fabric(accelerator="cpu")
+        state["weights"] = torch.ones(2_000_000)  # Smaller files are always copied.
         os.mkdir("last")
         paths = "last/__0_0.distcp", "last.ckpt"
         for step in 1, 2:

@@ -12,6 +12,7 @@ from obt.history import create_next_label
 
 # Defines save(), which writes a directory through obt.checkpoint().
 SAVE = """
+        LARGE = "x" * 5_000_000  # Smaller files are always copied.
         def save(name, text=None):
             with obt.checkpoint(name):
                 os.makedirs(name, exist_ok=True)
@@ -24,7 +25,7 @@ PRINT_RESTORED = """
 
 
 def read_archived_weights(fleet, node="sat-01"):
-    return [(path / "weights").read_text() for path in fleet.list_archive(node)]
+    return [(path / "weights").read_text().rstrip() for path in fleet.list_archive(node)]
 
 
 def restore_weights(fleet, *options, **arguments):
@@ -158,8 +159,8 @@ def test_reused_and_deleted_checkpoints_survive_a_stopped_node(fleet):
         SAVE
         + """
         for step in range(3):
-            save("slot0", f"slot {step}")
-            save(f"step-{step}")
+            save("slot0", f"slot {step}".ljust(len(LARGE)))
+            save(f"step-{step}", f"step-{step}".ljust(len(LARGE)))
             shutil.rmtree(f"step-{step}")
         print("FINISHED")
         """
@@ -180,12 +181,12 @@ def test_checkpoint_that_is_overwritten_through_a_symbolic_link_survives_a_stopp
         for step in "12":
             with obt.checkpoint("last"):
                 pathlib.Path("last/step").write_text(step)
-                pathlib.Path("scratch/weights").write_text(step)
+                pathlib.Path("scratch/weights").write_text(step * 5_000_000)
     """
     fleet.start_script(source, "--timeout=0").wait(expected_status=1)
     fleet.restart_node("sat-01")
     fleet.drain_outbox()
-    assert [next(path.rglob("weights")).read_text() for path in fleet.list_archive()] == ["1", "2"]
+    assert [{*next(path.rglob("weights")).read_text()} for path in fleet.list_archive()] == [{"1"}, {"2"}]
 
 
 def test_parent_of_a_symbolic_link_is_that_of_its_target(fleet):
@@ -229,7 +230,7 @@ def test_weights_do_not_supersede_the_newest_resumable_checkpoint(fleet, locatio
 
 def test_hook_links_a_reused_name_instead_of_copying_it(fleet):
     with fleet.pause_node("sat-01"):
-        job = fleet.start_script(SAVE + "\n        save('last', '1'); save('last', '2'); print('SAVED')")
+        job = fleet.start_script(SAVE + "\n        save('last', '1'); save('last', LARGE); print('SAVED')")
         job.wait_for_output("SAVED")
         assert (fleet.get_job_directory() / "last" / "weights").stat().st_nlink == 2
     job.wait()
@@ -240,7 +241,7 @@ def test_drainer_copies_a_reused_name_while_the_node_is_down(fleet):
     fleet.kill_node("sat-01")
     source = """
         import time
-        save("step-1"); save("last", "1")
+        save("step-1", LARGE); save("last", LARGE)
         inode = os.stat("last/weights").st_ino
         while os.stat("last/weights").st_nlink > 1:
             time.sleep(0.05)
@@ -252,7 +253,7 @@ def test_drainer_copies_a_reused_name_while_the_node_is_down(fleet):
     job.wait_for_output("FINISHED")
     fleet.restart_node("sat-01")
     job.wait()
-    assert read_archived_weights(fleet) == ["step-1", "1", "2"]
+    assert read_archived_weights(fleet) == ["x" * 5_000_000] * 2 + ["2"]
 
 
 def test_keep_latest_supersedes_and_limit_holds_the_job(fleet):

@@ -128,7 +128,7 @@ def test_save_fails_if_a_rank_dies_during_its_commit(fleet, tmp_path):
         "import obt, os, time, torch, torch.distributed as dist, torch.distributed.checkpoint as dcp\n"
         "dist.init_process_group('gloo')\n"
         "if dist.get_rank() == 1:\n"
-        "    obt.saves.start_commit = lambda *_: (time.sleep(1), os._exit(9))\n"
+        "    obt.held_commits.start_commit = lambda *_: (time.sleep(1), os._exit(9))\n"
         "for step in 1, 2:\n"
         "    dcp.save({f'rank{dist.get_rank()}': torch.ones(1)}, checkpoint_id=f'step-{step}')\n"
     )

@@ -115,20 +115,55 @@ def test_member_may_be_a_path_below_a_child(cluster, tmp_path, outbox):
     assert sorted(map(str, tree)) == ["a", "a/b", "a/b/1", "a/b/2", "d", "d/1"]
 
 
-def test_overwritten_file_blocks_the_outbox_until_it_is_discarded(cluster, tmp_path, outbox):
+def test_overwritten_entry_is_reported_and_blocks_no_later_one(cluster, tmp_path, outbox):
     write_checkpoint(tmp_path / "step-1")
-    tree = write_checkpoint(tmp_path / "step-2")
-    for name in ("step-1", "step-2"):
-        commit_path(tmp_path / name, outbox)
+    commit_path(tmp_path / "step-1", outbox)
     write_random_file(tmp_path / "step-1/ranks/0.bin")
     assert f"obt outbox discard {outbox} 1" in drain_outbox(cluster, outbox, expected_status=5).stderr
     assert "differs from the commit" in run_obt("outbox", "list", outbox).stdout
     assert list_transfers(cluster, "sat-01") == []
+
+    tree = write_checkpoint(tmp_path / "step-2")
+    commit_path(tmp_path / "step-2", outbox)
+
+    assert "entry 1 (step-1) is not pushed" in drain_outbox(cluster, outbox, expected_status=5).stderr
+    assert read_archive(cluster) == [("step-2", tree)]
+    assert read_tree(outbox / "damaged/00000001") == read_tree(tmp_path / "step-1")
+    drain_outbox(cluster, outbox)
+
+
+def test_discard_lets_a_running_drainer_finish(cluster, tmp_path, outbox):
+    commit_path(write_random_file(tmp_path / "step-1"), outbox)
+    write_random_file(tmp_path / "step-1")
     drainer = start_drainer(cluster, outbox)
     run_obt("outbox", "discard", outbox, 1)
     wait_until(lambda: list_entries(outbox) == [])
     assert finish_drainer(drainer) == 0
-    assert read_archive(cluster) == [("step-2", tree)]
+
+
+def test_small_file_may_be_overwritten_after_its_commit(cluster, tmp_path, outbox):
+    tree = write_checkpoint(tmp_path / "step-1", size_bytes=1000)
+    commit_path(tmp_path / "step-1", outbox)
+    write_checkpoint(tmp_path / "step-1", size_bytes=1000)
+    drain_outbox(cluster, outbox)
+    assert read_archive(cluster) == [("step-1", tree)]
+
+
+@pytest.mark.parametrize("is_killed", [False, True], ids=["end_of_input", "killed"])
+def test_unconfirmed_commit_follows_its_option(cluster, tmp_path, outbox, is_killed):
+    cases = [("check", False), ("check", True), ("commit", True), ("ungroup", False)]
+    for step, (action, adds_file) in enumerate(cases, start=1):
+        write_checkpoint(path := tmp_path / f"step-{step}")
+        options = ["--hold", f"--if-unconfirmed={action}", "--group=g", f"--step={step}"]
+        with start_obt("commit", path, "--outbox", outbox, *options, stdin=subprocess.PIPE) as commit:
+            wait_until((outbox / f"entries/{step:08}/held").exists)
+            if adds_file:
+                (path / "late").touch()
+            commit.kill() if is_killed else commit.communicate()
+    drain_outbox(cluster, outbox)
+    expected_names = ["step-1", *["weights-only-step-2"] * is_killed, "step-3", "weights-only-step-4"]
+    assert [name for name, _ in read_archive(cluster)] == expected_names
+    assert [step["step"] for step in cluster.run_json("archive-1", "ls", "groups/g")["steps"]] == [1, 3]
 
 
 def test_entry_keeps_its_modes_after_a_chmod_of_the_source(cluster, tmp_path, outbox):

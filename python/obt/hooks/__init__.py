@@ -6,12 +6,16 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any
 
-from . import dcp, huggingface, lightning
+from .. import training
+from . import dcp, huggingface, lightning, serialization
 
 _PATCHES: dict[str, Callable[[Any], None]] = {
     "torch.distributed.checkpoint.state_dict_saver": dcp.patch_saver,
     "torch.distributed.checkpoint.filesystem": dcp.patch_file_system,
     "torch.distributed.checkpoint._async_process_executor": dcp.patch_writer_process,
+    "torch.distributed.checkpoint.format_utils": dcp.patch_converter,
+    "torch.optim.optimizer": training.patch_optimizer,
+    "torch.serialization": serialization.patch_serialization,
     "transformers.trainer": huggingface.patch_trainer,
     "transformers.trainer_jit_checkpoint": huggingface.patch_sigterm_checkpoint,
 }

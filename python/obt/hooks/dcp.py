@@ -1,10 +1,11 @@
 """PyTorch Distributed Checkpoint. Every save ends in _save_state_dict(), in some thread or process.
 
 That call captures the checkpoint's directory, before dcp.save() returns or async_save()'s future completes.
-The commit is held until the next optimizer step, the next save, or the end of the job.
+The commit is held until the job has finished the checkpoint: see held_commits.
 """
 
 import contextlib
+import dataclasses
 import functools
 import importlib
 import os
@@ -16,12 +17,16 @@ from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
 
-from .. import commit_hold, late_files, saves
+from .. import commit_hold, held_commits, saves, split_steps, step_rules, training
 from ..client import ObtError
-from ..committer import log_failed_commit
-from ..files import Listing, list_files, to_local_path
-from ..history import parse_step_number
-from ..ranks import Ranks, get_world_size
+from ..committer import Commit, log_failed_commit
+from ..files import Listing, find_written_files, to_local_path
+from ..held_commits import Event, HeldCommit
+from ..history import parse_step_number, read_record, write_record
+from ..open_saves import enclose_saves, join_open_save
+from ..ranks import Ranks, get_global_rank, get_world_size
+from ..settings import get_settings
+from ..step_rules import SaveIntent
 from .patching import Arguments, Original, wrap_function
 
 _FILE_SYSTEM_MODULE = "torch.distributed.checkpoint.filesystem"
@@ -33,34 +38,57 @@ _STEP_DIRECTORY_PATTERN = re.compile(
 
 _EndHandler = Callable[[BaseException | None], None]
 
-# The directories that async_save() is writing, each with the id of its caller's thread, and whether the
-# writer commits it.
-_asynchronous_saves: list[tuple[Path, int, bool]] = []
+# The directories that async_save() is writing, each with the id of its caller's thread, and the intent with
+# which the writer commits it.
+_asynchronous_saves: list[tuple[Path, int, SaveIntent | None]] = []
 _is_writer_process = False
-# The path and the state's keys of the last save, until the next optimizer step.
-_current_step_save: tuple[Path, set[object]] | None = None
-_has_unchecked_commit = False
+# The directories that the last checkpoint's saves have written.
+_part_paths: set[Path] = set()
 
 
 class _DcpSave(saves.Save):
-    def __init__(self, path: Path, ranks: Ranks, writer: object) -> None:
-        super().__init__(_find_checkpoint_path(path), ranks, is_held=True)
-        self._data_directory = (
-            path if type(writer) is sys.modules[_FILE_SYSTEM_MODULE].FileSystemWriter else None
-        )
+    can_be_continued = True
+
+    def __init__(self, path: Path, ranks: Ranks, intent: SaveIntent, writer: object) -> None:
+        super().__init__(_find_checkpoint_path(path), ranks, intent)
+        self._has_default_writer = type(writer) is sys.modules[_FILE_SYSTEM_MODULE].FileSystemWriter
 
     def is_replaced_by_writer(self, name: str) -> bool:
         """See _create_stream(). Another writer may open its files itself."""
-        return name.endswith(".distcp") and (self.path / name).parent == self._data_directory
+        return self._has_default_writer and name.endswith(".distcp")
 
     def is_written_only_in_saves(self, name: str, written_files: Listing) -> bool:
         """The job may write its own files while async_save() runs."""
-        return name.endswith((".distcp", ".metadata")) or (
-            name in written_files and name.endswith(".safetensors")
-        )
+        return held_commits.is_data_name(name) or (name in written_files and name.endswith(".safetensors"))
 
-    def record_files(self, files: Listing) -> None:
-        late_files.write_commit_record(self.label, files)
+    def start_disk_commit(self, commit: Commit, verdict: saves.Verdict, is_member: bool) -> None:
+        baseline = step_rules.read_baseline()
+        required_names = {*baseline.required_names} if baseline and verdict.awaits_files else set()
+        awaited_names = required_names - verdict.contents.files.keys()
+        is_comparable = baseline is not None or verdict.is_export
+        commit = dataclasses.replace(
+            commit, unconfirmed_action="ungroup" if awaited_names else "commit" if is_comparable else "check"
+        )
+        # A file that the job wrote after its previous save to this path is not early, but outdated.
+        files_before = baseline.select_current_files(self._files_before) if baseline else self._files_before
+        early_names = {
+            name
+            for name, version in files_before.items()
+            if version.modification_time_ns >= get_settings().launch_time_ns
+        } - find_written_files(self._files_before, self._files_after).keys()
+        held_commits.start_held_commit(
+            HeldCommit(
+                commit,
+                self.path,
+                self.intent,
+                verdict.contents,
+                awaited_names,
+                verdict.export_reason is None,
+                early_names,
+                self._outdated_names,
+                is_member,
+            )
+        )
 
 
 def patch_saver(module: Any) -> None:
@@ -75,6 +103,27 @@ def patch_file_system(module: Any) -> None:
 
 def patch_writer_process(module: Any) -> None:
     wrap_function(module, "_AsyncCheckpointProcess._execute_save", [], _write_for_parent_process)
+
+
+def patch_converter(module: Any) -> None:
+    wrap_function(module, "torch_save_to_dcp", ["dcp_checkpoint_dir"], _convert_checkpoint)
+
+
+def _convert_checkpoint(original: Original, arguments: Arguments) -> Any:
+    return _write_export(original, to_local_path(arguments["dcp_checkpoint_dir"]))
+
+
+def _write_export(original: Callable[[], Any], path: Path) -> Any:
+    """Uses no collective, because one rank of the job may run it."""
+    if join_open_save(path):
+        return original()
+    saves.wait_for_background_save()
+    held_commits.end_checkpoint(Event.SAVE, path)
+    with enclose_saves(path):
+        result = original()
+    if get_global_rank() == 0:
+        saves.commit_export(path)
+    return result
 
 
 def _create_stream(original: Original, arguments: Arguments) -> Any:
@@ -113,79 +162,69 @@ def _get_ranks(arguments: Arguments) -> Ranks:
     return Ranks(not arguments.get("no_dist"), arguments["process_group"])
 
 
-@functools.cache
-def _register_optimizer_hook() -> None:
-    sys.modules["torch.optim.optimizer"].register_optimizer_step_pre_hook(_handle_optimizer_step)
+def _get_intent_record_name() -> str:
+    return f"intent-{get_global_rank()}.json"
 
 
-def _handle_optimizer_step(*_: object) -> None:
-    global _current_step_save, _has_unchecked_commit
-    _current_step_save = None
-    if _has_unchecked_commit:
-        _has_unchecked_commit = False
-        late_files.check_last_commit()
-        late_files.release_last_commit(is_checked=True)
-
-
-def _continues_previous_save(path: Path, state_keys: set[object]) -> bool:
-    """Whether a save has another part of the previous save's step, and neither repeats nor follows it."""
-    if _current_step_save is None or path == _current_step_save[0]:
+def _is_export_of_one_rank(path: Path, arguments: Arguments) -> bool:
+    """Whether rank 0 saves gathered weights alone. Refuses any other save by a part of the job's ranks."""
+    rank_count = _get_ranks(arguments).get_count()
+    if rank_count == get_world_size():
         return False
-    previous_path, previous_keys = _find_checkpoint_path(_current_step_save[0]), _current_step_save[1]
-    is_same_step = parse_step_number(_find_checkpoint_path(path).name) == parse_step_number(
-        previous_path.name
+    is_alone = (
+        arguments["process_group"] is None and get_global_rank() == 0 and _find_checkpoint_path(path) == path
     )
-    return path.is_relative_to(previous_path) or (is_same_step and previous_keys.isdisjoint(state_keys))
+    if is_alone and not training.summarize_state(arguments["state_dict"]).has_optimizer:
+        return True
+    error = ObtError(
+        f"{path} is saved by {rank_count} of the job's {get_world_size()} ranks, so it may be "
+        f"part of a checkpoint; on all ranks, {split_steps.REMEDY}"
+    )
+    log_failed_commit(error)
+    raise error
 
 
-def _admit_save(path: Path, arguments: Arguments) -> _EndHandler:
-    """Refuses a part of a checkpoint. The caller passes the save's outcome to the result."""
-    global _current_step_save, _has_unchecked_commit
-    ranks, state_keys = _get_ranks(arguments), set(arguments["state_dict"])
-    if ranks.get_count() != get_world_size():
-        raise ObtError(
-            f"{path} is saved by {ranks.get_count()} of the job's {get_world_size()} ranks, so it may be "
-            f"part of a checkpoint; on all ranks, {late_files.REMEDY}"
-        )
-    saves.wait_for_background_save()  # Its writer may use the process group.
+def _admit_save(path: Path, arguments: Arguments) -> tuple[SaveIntent, _EndHandler]:
+    """The caller passes the save's outcome to the handler."""
     checkpoint_path = _find_checkpoint_path(path)
-    _has_unchecked_commit = False  # This save may overwrite it while the optimizer runs.
-    commit_hold.unlink_fifo()
-    ranks.run_step(lambda: late_files.check_last_commit(checkpoint_path))
-    if all(ranks.gather_values(_continues_previous_save(path, state_keys))) and _current_step_save:
-        late_files.raise_incomplete_commit(
-            _find_checkpoint_path(_current_step_save[0]), f"{path} is a second DCP save of that step"
-        )
-    late_files.release_last_commit(is_checked=True)
-    commit_hold.begin_hold()
-    _register_optimizer_hook()
-    _current_step_save = path, state_keys
+    state = training.summarize_state(arguments["state_dict"])
+    saves.wait_for_background_save()
+    is_next_part = path not in _part_paths and checkpoint_path in map(_find_checkpoint_path, _part_paths)
+    if is_next_part:  # This save captures the earlier parts too.
+        held_commits.cancel_commit(checkpoint_path)
+    else:
+        _part_paths.clear()
+    _part_paths.add(path)
+    is_whole = path == checkpoint_path
+    saves.end_previous_checkpoint(checkpoint_path, _get_ranks(arguments), state if is_whole else None)
+    held_commits.begin_hold()
     checkpoint_path.mkdir(parents=True, exist_ok=True)
     descriptor = os.open(checkpoint_path, os.O_PATH)
-    return functools.partial(_end_save, checkpoint_path, descriptor, list_files(checkpoint_path))
+    intent = saves.create_intent(checkpoint_path, None if is_next_part else state)
+    return intent, functools.partial(_end_save, checkpoint_path, descriptor)
 
 
-def _end_save(path: Path, descriptor: int, files_before: Listing, error: BaseException | None) -> None:
-    global _current_step_save, _has_unchecked_commit
+def _end_save(path: Path, descriptor: int, error: BaseException | None) -> None:
     if error:
         os.close(descriptor)
-        late_files.release_last_commit()
-        commit_hold.release_hold()
-        late_files.forget_commit(path)
-        _current_step_save = None
+        held_commits.end_checkpoint(Event.SAVE)  # A signal handler may have saved meanwhile.
+        commit_hold.release_hold(None)
+        _part_paths.clear()
         # The job may ignore a future, or exit with 0 in a signal handler.
         log_failed_commit(ObtError(f"{path} is not committed: {type(error).__name__}: {error}"))
     else:
-        late_files.track_commit(path, descriptor, files_before)
-        _has_unchecked_commit = True
+        held_commits.track_commit(descriptor)
 
 
-def _write_and_commit(original: Original, path: Path, arguments: Arguments) -> Any:
-    save = _DcpSave(path, _get_ranks(arguments), arguments["storage_writer"])
+def _write_and_commit(original: Original, path: Path, intent: SaveIntent, arguments: Arguments) -> Any:
+    save = _DcpSave(path, _get_ranks(arguments), intent, arguments["storage_writer"])
+    hold_id = commit_hold.get_hold_id()
     save.begin()
-    with saves.enclose_saves(path):
+    with enclose_saves(path):
         metadata = original()
-    late_files.release_last_commit()  # A signal handler may have saved meanwhile.
+    if commit_hold.get_hold_id() != hold_id:  # A signal handler has saved meanwhile.
+        held_commits.end_checkpoint(Event.SAVE)
+        held_commits.begin_hold()
     save.finish()
     return metadata
 
@@ -193,15 +232,19 @@ def _write_and_commit(original: Original, path: Path, arguments: Arguments) -> A
 def _save_state_dict(original: Original, arguments: Arguments) -> Any:
     path = _get_directory(arguments["storage_writer"])
     if _is_writer_process:
-        return _write_and_commit(original, path, arguments)
-    for saved_path, caller, should_commit in list(_asynchronous_saves):
+        return _write_and_commit(
+            original, path, SaveIntent(*read_record(_get_intent_record_name())), arguments
+        )
+    for saved_path, caller, intent in list(_asynchronous_saves):
         if path == saved_path and caller != threading.get_ident():
-            return _write_and_commit(original, path, arguments) if should_commit else original()
-    if saves.is_inside_open_save(path):
+            return _write_and_commit(original, path, intent, arguments) if intent else original()
+    if join_open_save(path):
         return original()
-    handle_end = _admit_save(path, arguments)
+    if _is_export_of_one_rank(path, arguments):
+        return _write_export(original, path)
+    intent, handle_end = _admit_save(path, arguments)
     try:
-        metadata = _write_and_commit(original, path, arguments)
+        metadata = _write_and_commit(original, path, intent, arguments)
     except BaseException as error:
         handle_end(error)
         raise
@@ -211,21 +254,31 @@ def _save_state_dict(original: Original, arguments: Arguments) -> Any:
 
 def _save_asynchronously(original: Original, arguments: Arguments) -> Any:
     path = _get_directory(arguments["storage_writer"], arguments["checkpoint_id"])
-    if saves.is_inside_open_save(path):
-        # An enclosing save commits when it returns, so this one must end first.
-        if "async_checkpointer_type" in arguments:  # A process would gain nothing then.
-            saver = importlib.import_module("torch.distributed.checkpoint.state_dict_saver")
-            original = functools.partial(original, async_checkpointer_type=saver.AsyncCheckpointerType.THREAD)
-        response, completion = _start_write(original, path, handle_end=None)
-        completion.result()
-    else:
-        response, saves.background_save = _start_write(original, path, _admit_save(path, arguments))
+    if join_open_save(path):
+        return _write_and_wait(original, path, arguments)
+    if _is_export_of_one_rank(path, arguments):
+        return _write_export(functools.partial(_write_and_wait, original, path, arguments), path)
+    intent, handle_end = _admit_save(path, arguments)
+    write_record(_get_intent_record_name(), intent)  # For the writer process.
+    response, saves.background_save = _start_write(original, path, intent, handle_end)
     return response
 
 
-def _start_write(original: Original, path: Path, handle_end: _EndHandler | None) -> tuple[Any, Future[None]]:
+def _write_and_wait(original: Original, path: Path, arguments: Arguments) -> Any:
+    """For an async_save() that its caller commits."""
+    if "async_checkpointer_type" in arguments:  # A process would gain nothing then.
+        saver = importlib.import_module("torch.distributed.checkpoint.state_dict_saver")
+        original = functools.partial(original, async_checkpointer_type=saver.AsyncCheckpointerType.THREAD)
+    response, completion = _start_write(original, path, intent=None, handle_end=None)
+    completion.result()
+    return response
+
+
+def _start_write(
+    original: Original, path: Path, intent: SaveIntent | None, handle_end: _EndHandler | None
+) -> tuple[Any, Future[None]]:
     """Returns the result of async_save(), and a future that completes after handle_end."""
-    entry = (path, threading.get_ident(), handle_end is not None)
+    entry = (path, threading.get_ident(), intent)
     _asynchronous_saves.append(entry)
     completion: Future[None] = Future()
 

@@ -1,12 +1,13 @@
 """Hugging Face Trainer. Its on_save callback follows no barrier, and misses the checkpoint of a SIGTERM."""
 
 import contextlib
+import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from ..client import ObtError
-from ..committer import start_commit
+from ..committer import Commit, start_commit
 from ..files import (
     detach_files,
     find_written_files,
@@ -15,8 +16,9 @@ from ..files import (
     list_open_output_files,
     to_local_path,
 )
+from ..open_saves import enclose_saves, join_open_save
 from ..ranks import Ranks, get_distributed
-from ..saves import Save, commit_on_success, enclose_saves, is_inside_open_save, wait_for_previous_save
+from ..saves import Save, commit_on_success, create_intent, wait_for_previous_save
 from ..settings import get_settings
 from .patching import Arguments, Original, find_function, wrap_function
 
@@ -54,9 +56,25 @@ def _get_ranks(trainer: Any) -> Ranks:
     return Ranks(is_distributed=trainer.args.world_size > 1)
 
 
-def _commit_checkpoint(trainer: Any, trial: object) -> contextlib.AbstractContextManager[None]:
-    path = Path(trainer._get_output_dir(trial=trial), f"checkpoint-{trainer.state.global_step}")
-    return commit_on_success(Save(path, _get_ranks(trainer)))
+def _create_save(trainer: Any, trial: object) -> Save:
+    path = to_local_path(
+        Path(trainer._get_output_dir(trial=trial), f"checkpoint-{trainer.state.global_step}")
+    )
+    return Save(path, _get_ranks(trainer), create_intent(path, is_weights_only=False))
+
+
+@contextlib.contextmanager
+def _follow_rename(save: Save) -> Iterator[None]:
+    """An on_save callback may rename the checkpoint. The barriers keep it from doing so during a write."""
+    with contextlib.ExitStack() as stack:
+        if descriptor := os.open(save.path, os.O_PATH) if save.path.exists() else None:
+            stack.callback(os.close, descriptor)
+        save.ranks.gather_values(None)
+        yield
+        save.ranks.gather_values(None)
+        if descriptor and not list_files(save.path):
+            path = Path(os.readlink(f"/proc/self/fd/{descriptor}"))
+            save.path = path if path.exists() else save.path
 
 
 def _finish_step(original: Original, arguments: Arguments) -> Any:
@@ -70,13 +88,18 @@ def _finish_step(original: Original, arguments: Arguments) -> Any:
 def _save_checkpoint(original: Original, arguments: Arguments) -> Any:
     with contextlib.ExitStack() as own_scope:
         scope = _step_scopes[-1] if _step_scopes else own_scope
-        scope.enter_context(_commit_checkpoint(arguments["self"], arguments.get("trial")))
-        return original()
+        save = _create_save(arguments["self"], arguments.get("trial"))
+        if join_open_save(save.path):
+            return original()
+        scope.enter_context(commit_on_success(save))
+        result = original()
+        scope.enter_context(_follow_rename(save))
+        return result
 
 
 def _save_on_sigterm(original: Original, arguments: Arguments) -> Any:
     """The commit must follow the removal of checkpoint-is-incomplete.txt."""
-    with _commit_checkpoint(arguments["self"].trainer, None):
+    with commit_on_success(_create_save(arguments["self"].trainer, None)):
         return original()
 
 
@@ -104,7 +127,7 @@ def _save_model(original: Original, arguments: Arguments) -> Any:
     if arguments["_internal_call"] or trainer.args.process_index != 0:
         return original()
     path = to_local_path(arguments["output_dir"] or trainer.args.output_dir)
-    if is_inside_open_save(path):
+    if join_open_save(path):
         return original()
     with _commit_written_children(path):
         return original()
@@ -135,4 +158,4 @@ def _commit_written_children(path: Path) -> Iterator[None]:
     )
     if members:
         # Jobs often overwrite some of these files next, with tokenizer.save_pretrained().
-        start_commit(path, files, None, "copy", is_weights_only=True, members=members)
+        start_commit(Commit(path, files, is_weights_only=True, members=members, method="copy"))

@@ -6,8 +6,11 @@ from concurrent.futures import Executor
 from pathlib import Path
 from typing import Any
 
+from ..files import to_local_path
+from ..open_saves import enclose_saves
 from ..ranks import Ranks, get_distributed
-from ..saves import Save, commit_on_success, enclose_saves
+from ..saves import Save, commit_on_success, create_intent
+from ..training import StateSummary, summarize_state
 from .patching import Arguments, Original, find_function, wrap_function
 
 # The tuner saves these, and deletes them after its search.
@@ -31,7 +34,7 @@ def patch_async_writer(module: Any) -> None:
 
 
 def patch_fabric(module: Any) -> None:
-    wrap_function(module, "Fabric.save", ["self", "path"], _save_fabric_state)
+    wrap_function(module, "Fabric.save", ["self", "path", "state"], _save_fabric_state)
 
 
 def patch_file_writer(module: Any) -> None:
@@ -80,34 +83,36 @@ def _save_last_checkpoint(original: Original, arguments: Arguments) -> Any:
         _is_repeating_step = False
 
 
-def _create_save(owner: Any, path: Any, is_weights_only: bool = False) -> Save | None:
-    """`owner` is a Trainer or a Fabric. Returns None on a rank that can neither write nor synchronize."""
+def _create_save(
+    owner: Any, path: Any, state: StateSummary | None, is_weights_only: bool | None = None
+) -> Save | None:
+    """`owner` is a Trainer, or a Fabric with `state`. None: this rank can neither write nor synchronize."""
     if get_distributed() is None and owner.global_rank != 0:
         return None
     ranks = Ranks(is_distributed=owner.world_size > 1)
-    path = ranks.gather_values(path)[0]  # Each strategy uses the path of rank 0.
-    should_commit = not _is_repeating_step and not Path(path).name.startswith(_TEMPORARY_PREFIXES)
+    path = to_local_path(ranks.gather_values(path)[0])  # Each strategy uses the path of rank 0.
+    should_commit = not _is_repeating_step and not path.name.startswith(_TEMPORARY_PREFIXES)
     job_step = getattr(owner, "global_step", None)
     save_class = _FileSave if _uses_file_writer(owner.strategy) else Save
-    return save_class(
-        path, ranks, job_step=job_step, is_weights_only=is_weights_only, should_commit=should_commit
-    )
+    intent = create_intent(path, state, job_step, is_weights_only, is_framework_state=state is None)
+    return save_class(path, ranks, intent, should_commit)
 
 
 def _save_checkpoint(original: Original, arguments: Arguments) -> Any:
-    save = _create_save(arguments["self"], arguments["filepath"], bool(arguments["weights_only"]))
+    save = _create_save(arguments["self"], arguments["filepath"], None, arguments["weights_only"] or None)
     return _run_save(original, save)
 
 
 def _save_fabric_state(original: Original, arguments: Arguments) -> Any:
-    return _run_save(original, _create_save(arguments["self"], arguments["path"]))
+    state = summarize_state(arguments["state"])
+    return _run_save(original, _create_save(arguments["self"], arguments["path"], state), state)
 
 
-def _run_save(original: Original, save: Save | None) -> Any:
+def _run_save(original: Original, save: Save | None, state: StateSummary | None = None) -> Any:
     global _current_save
     if save is None:
         return original()
-    with commit_on_success(save):
+    with commit_on_success(save, state):
         _current_save = save
         try:
             return original()

@@ -32,47 +32,50 @@ def write_file(path, text=""):
     dist.barrier()
 
 
-with print_error("none"):
+with print_error("first"):
     write_file("out/step-1/early")
     dcp.save(model_state, checkpoint_id="out/step-1")
-    dcp.save(model_state, checkpoint_id="out/best")  # The same state again is another checkpoint.
+    dcp.save(model_state, checkpoint_id="out/best")
 
-with print_error("optimizer_step"):
+with print_error("late_files"):
+    write_file("out/step-2/early")
     dcp.save(model_state, checkpoint_id="out/step-2")
     write_file("out/step-2/late")
-    optimizer.step()
+    write_file("out/step-2/early", "evaluated")
 
 with print_error("renamed"):
+    write_file("out/step-3.tmp/early")
     dcp.save(model_state, checkpoint_id="out/step-3.tmp")
     if rank == 0:
         os.rename("out/step-3.tmp", "out/step-3")
     write_file("out/step-3/late")
-    optimizer.step()
 
 with print_error("same_directory"):
     write_file("out/step-4/early")
-    for name in "model", "ema":
-        dcp.save(model_state, checkpoint_id=f"out/step-4/{name}")
+    write_file("out/step-4/late")
+    with obt.checkpoint("out/step-4", weights_only=False):
+        for name in "model", "ema":
+            dcp.save(model_state, checkpoint_id=f"out/step-4/{name}")
 
 with print_error("other_keys"):
     dcp.async_save(model_state, checkpoint_id="parts/model")
     dcp.async_save(optimizer_state, checkpoint_id="parts/optimizer")
 
-for step in "12":
-    with print_error("none"):
-        write_file("last/early", step)
-        dcp.async_save(model_state, checkpoint_id="last").result()
-with print_error("next_save"):
-    dcp.save(model_state, checkpoint_id="last")
-    write_file("last/late")
-    dcp.save(model_state, checkpoint_id="last")
+with print_error("two_models"):
+    models = {role: torch.nn.Linear(1, 1) for role in ("actor", "critic")}
+    optimizers = {role: torch.optim.SGD(model.parameters()) for role, model in models.items()}
+    for role in models:
+        optimizers[role].step()
+    for role, model in models.items():
+        dcp.save({"model": model, "optimizer": optimizers[role]}, checkpoint_id=f"{role}/step-5")
 
-with print_error("overwritten"):
-    if rank == 1:
-        os.utime("last/late", (0, 0))  # As if an earlier launch had left it.
+with obt.checkpoint("last", weights_only=False):
     dcp.save(model_state, checkpoint_id="last")
-    write_file("last/late", "new")
-    optimizer.step()
-
-write_file("out/step-1/evaluation")
+    for name in "early", "late":
+        write_file(f"last/{name}", "1")
+optimizer.step()
+with print_error("reused"):
+    write_file("last/early", "2")
+    dcp.save(model_state, checkpoint_id="last")
+    write_file("last/late", "2")
 dist.destroy_process_group()

@@ -42,6 +42,8 @@ with print_error("subgroup"):
     dcp.async_save(
         state, checkpoint_id=f"step-4/{rank}", process_group=own_group, async_checkpointer_type=mode
     )
+with print_error("own_paths"), obt.checkpoint(f"step-4-rank{rank}.pt"):
+    torch.save(state, f"step-4-rank{rank}.pt")
 
 with obt.checkpoint("step-5"):
     dcp.save(state, checkpoint_id=f"step-5/loader{rank}", no_dist=True)
@@ -51,3 +53,5 @@ with obt.checkpoint("step-5"):
 fabric.save("step-6.ckpt", state)
 writer = dcp.HuggingFaceStorageWriter("step-7", save_distributed=True, enable_consolidation=True)
 dcp.save(state, storage_writer=writer)
+if rank == 0:
+    dcp.save(state, checkpoint_id="gathered", no_dist=True)

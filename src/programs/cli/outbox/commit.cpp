@@ -66,6 +66,16 @@ std::optional<std::string> find_added_entry(FileSystem& file_system, const Commi
   return std::nullopt;  // The job may have renamed or deleted the source.
 }
 
+void hold_commit(CheckpointOutbox& outbox, const CommitRequest& request,
+                 const std::vector<TarEntry>& captured_entries, CheckpointOutbox::Reservation& reservation) {
+  outbox.hold_entry(reservation, request.unconfirmed_action);
+  if (request.wait_for_confirmation() || request.unconfirmed_action == UnconfirmedAction::kCommit) return;
+  if (request.unconfirmed_action == UnconfirmedAction::kUngroup)
+    return remove_from_group(reservation.entry.record);
+  if (const auto path = find_added_entry(outbox.get_file_system(), request, captured_entries))
+    throw CanceledCommitError(fmt::format("the job added {} after the capture", *path));
+}
+
 Path append_relative_path(const Path& root, const std::string& relative_path) {
   return relative_path.empty() ? root : root / relative_path;
 }
@@ -210,15 +220,22 @@ std::optional<OutboxEntry> try_commit(CheckpointOutbox& outbox, CommitRequest re
     PendingSync pending_sync(file_system, outbox.get_directory());
     Capture capture(file_system, pending_sync, request.source_path,
                     outbox.get_data_path(reservation->entry.index));
-    for (const TarEntry& entry : source_entries) capture.add_entry(entry, should_copy);
+    // A job often updates a small file of its checkpoint, such as the result of an evaluation.
+    std::uint64_t copy_budget_bytes = 64 * kMebibyte;
+    for (const TarEntry& entry : source_entries) {
+      const bool is_small = entry.size_bytes < std::min(request.small_file_bytes, copy_budget_bytes);
+      if (is_small) copy_budget_bytes -= entry.size_bytes;
+      capture.add_entry(entry, should_copy || is_small);
+    }
     if (list_source(file_system, request) != source_entries) throw_source_changed(request.source_path);
     request.handle_capture(reservation->entry);
     outbox.seal_entry(*reservation, [&] {
       capture.verify_links();
-      request.confirm_commit([&] { return find_added_entry(file_system, request, source_entries); });
       pending_sync.begin_sync();
     });
     pending_sync.finish_sync();
+    if (request.wait_for_confirmation) hold_commit(outbox, request, source_entries, *reservation);
+    outbox.commit_entry(*reservation);
   } catch (const std::exception&) {
     try {
       outbox.cancel_reservation(*reservation);

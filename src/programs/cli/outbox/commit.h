@@ -12,22 +12,26 @@ enum class CaptureMode {
   kCopy,
 };
 
-// Returns a path below the source that the capture lacks.
-using AddedEntryFinder = std::function<std::optional<std::string>()>;
+struct CanceledCommitError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 struct CommitRequest {
   Path source_path;
   std::string name;                       // Default: the last component of source_path.
   std::vector<std::string> member_names;  // Default: all children of the directory.
   CaptureMode capture_mode = CaptureMode::kAutomatic;
+  std::uint64_t small_file_bytes = 0;        // Smaller files are copied in every mode, up to 64 MiB in all.
   std::optional<std::uint64_t> limit_bytes;  // Default: the free space of the outbox's file system.
   std::uint32_t keep_latest = 0;             // As in CheckpointOutbox::reserve_entry().
   std::string idempotency_key;               // The checksum is appended. Default: random.
   std::optional<GroupMember> group_member;
   // Called between the phases, when the job may delete the source. It may throw to cancel the commit.
   std::function<void(const OutboxEntry&)> handle_capture = [](const OutboxEntry&) {};
-  // Called once the checksum is computed, before the entry is committed. It may throw too.
-  std::function<void(const AddedEntryFinder&)> confirm_commit = [](const AddedEntryFinder&) {};
+  // Holds the commit once its data is durable. Returns false if the job has ended without a decision, and
+  // throws to cancel the commit.
+  std::function<bool()> wait_for_confirmation;
+  UnconfirmedAction unconfirmed_action = UnconfirmedAction::kCheck;
 };
 
 // Returns the entry once it is durable, or nullopt at once if the outbox is full. If it throws, nothing is

@@ -41,7 +41,8 @@ ExitStatus Drainer::finish_draining(Duration timeout) {
   const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout;
   while (true) {
     const std::optional<CheckpointOutbox::DrainResult> result = drain_entry();
-    if (result == CheckpointOutbox::DrainResult::kEmpty) return ExitStatus::kSuccess;
+    if (result == CheckpointOutbox::DrainResult::kEmpty)
+      return has_quarantined_entry_ ? ExitStatus::kAbandonedOrFailed : ExitStatus::kSuccess;
     if (result == CheckpointOutbox::DrainResult::kLocked) std::this_thread::sleep_for(kOutboxPollInterval);
     if (result) continue;
     if (!outbox_.supersede_entries(keep_latest_).empty()) continue;
@@ -63,8 +64,24 @@ std::optional<CheckpointOutbox::DrainResult> Drainer::drain_entry() {
     return result;
   } catch (const std::runtime_error& error) {
     record_failure(error, start_time);
-    return std::nullopt;
+    return quarantine_failed_entry() ? std::optional(CheckpointOutbox::DrainResult::kRemoved) : std::nullopt;
   }
+}
+
+// The last entry stays, so that its failure remains visible until the job has a newer checkpoint.
+bool Drainer::quarantine_failed_entry() try {
+  if (!failure_->is_content_lost) return false;
+  const std::vector<OutboxEntry> entries = outbox_.list_entries();
+  if (entries.size() < 2 || entries.front().index != failure_->index) return false;
+  const std::optional<Path> path = outbox_.quarantine_entry(failure_->index);
+  if (!path) return false;
+  fmt::print(stderr, "obt: {} is not pushed; its remaining files are in {}\n",
+             describe_entry(entries.front()), path->string());
+  failure_.reset();
+  has_quarantined_entry_ = true;
+  return true;
+} catch (const Error&) {
+  return false;  // The next attempt repeats this.
 }
 
 void Drainer::push_entry(const OutboxEntry& entry, const Upload* upload) {
@@ -110,7 +127,9 @@ void Drainer::record_failure(const std::runtime_error& error, MonotonicTime star
   if (entry) failure.message = fmt::format("{} is blocked: {}", describe_entry(*entry), failure.message);
   if (dynamic_cast<const DamagedEntryError*>(&error) != nullptr) {
     failure.status = ExitStatus::kAbandonedOrFailed;
-    failure.message += fmt::format(". Later entries wait for its repair, or for `obt outbox discard {} {}`",
+    failure.is_content_lost =
+        code == ErrorCode::kMalformedData && entry && entry->state == OutboxState::kBlocked;
+    failure.message += fmt::format(". Repair it, or run `obt outbox discard {} {}`",
                                    outbox_.get_directory().string(), failure.index);
     failure.retry_time += kDelayToAttemptTimeRatio * (now - start_time);
   }

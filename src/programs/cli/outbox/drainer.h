@@ -25,6 +25,7 @@ class Drainer {
     std::string message;
     std::uint64_t index;
     bool is_node_unavailable;
+    bool is_content_lost = false;
     Duration retry_delay;
     MonotonicTime retry_time;
   };
@@ -32,6 +33,7 @@ class Drainer {
   std::optional<CheckpointOutbox::DrainResult> drain_entry();  // nullopt after a failure, which it reports.
   void push_entry(const OutboxEntry& entry, const Upload* upload);
   void record_failure(const std::runtime_error& error, MonotonicTime start_time);
+  bool quarantine_failed_entry();
   bool is_retry_due() const;
 
   ClientSession& session_;
@@ -39,6 +41,7 @@ class Drainer {
   CheckpointOutbox& outbox_;
   std::atomic<std::uint32_t> keep_latest_ = options_.keep_latest;
   std::optional<Failure> failure_;
+  bool has_quarantined_entry_ = false;
 };
 
 // `obt watch --outbox`. Creates the outbox if it is missing.

@@ -47,6 +47,11 @@ bool is_committed(const OutboxEntry& entry) {
 
 }  // namespace
 
+void remove_from_group(OutboxRecord& record) {
+  record.group_member.reset();
+  if (is_resumable_name(record.name)) record.name.insert(0, "weights-only-");
+}
+
 CheckpointOutbox::CheckpointOutbox(FileSystem& file_system, Path directory, Mode mode)
     : file_system_(file_system), directory_(std::move(directory)) {
   if (mode == Mode::kCreateIfMissing) create_if_missing();
@@ -62,7 +67,8 @@ void CheckpointOutbox::create_if_missing() {
     std::filesystem::permissions(directory_, std::filesystem::perms::owner_all);
   }
   // Another process may be creating the outbox too, or a power loss may have interrupted that.
-  constexpr std::array kOwnNames = {"entries", "lock", "lost+found", "sources", "stream", "stream.tmp"};
+  constexpr std::array kOwnNames = {"damaged", "entries", "lock",      "lost+found",
+                                    "sources", "stream",  "stream.tmp"};
   for (const std::string& name : file_system_.list_directory(directory_)) {
     if (!name.starts_with('.') && std::ranges::count(kOwnNames, name) == 0)
       throw Error(ErrorCode::kInvalidArgument, "{} is no outbox, and is not empty: it contains {}",
@@ -123,8 +129,28 @@ void CheckpointOutbox::seal_entry(Reservation& reservation, const std::function<
   // The process that created these directories may have ended before it synced them.
   for (const Path& directory : {directory_, entries_directory_, get_entry_path(entry.index)})
     create_directories_durably(file_system_, directory);
-  write_record(entry);
-  entry.state = OutboxState::kCommitted;
+}
+
+void CheckpointOutbox::hold_entry(const Reservation& reservation, UnconfirmedAction action) {
+  OutboxRecord record = reservation.entry.record;
+  if (action == UnconfirmedAction::kUngroup) remove_from_group(record);
+  record.needs_source_check = action == UnconfirmedAction::kCheck;
+  replace_file_durably(file_system_, get_entry_path(reservation.entry.index) / "held",
+                       encode_outbox_record(record));
+}
+
+void CheckpointOutbox::commit_entry(Reservation& reservation) {
+  write_record(reservation.entry);
+  reservation.entry.state = OutboxState::kCommitted;
+}
+
+bool CheckpointOutbox::has_source_grown(const OutboxEntry& entry) const try {
+  const TarPacker source(file_system_, entry.record.source_path);
+  return std::ranges::any_of(source.get_entries(), [&](const TarEntry& member) {
+    return !file_system_.get_status(get_data_path(entry.index) / member.path);
+  });
+} catch (const Error&) {
+  return false;  // The source is a file, or the job has renamed or deleted it.
 }
 
 CheckpointOutbox::DrainResult CheckpointOutbox::drain_first_entry(const EntryHandler& handle_entry) {
@@ -139,10 +165,20 @@ CheckpointOutbox::DrainResult CheckpointOutbox::drain_first_entry(const EntryHan
   if (!entry_lock) return DrainResult::kLocked;
   std::optional<OutboxEntry> entry = read_entry(listing.indexes.front(), /*has_other_owner=*/false);
   if (!entry) return DrainResult::kRemoved;
+  if (std::exchange(entry->record.needs_source_check, false)) {
+    if (has_source_grown(*entry)) remove_from_group(entry->record);
+    write_record(*entry);
+  }
   if (!is_committed(*entry)) {
     handle_entry(*entry, nullptr);
   } else if (entry->record.idempotency_key.empty()) {
-    throw DamagedEntryError(ErrorCode::kMalformedData, "{}", entry->record.failure);
+    // The error's code tells a damaged record from an unreadable one.
+    try {
+      read_outbox_record(file_system_, get_entry_path(entry->index) / "record");
+    } catch (const Error& error) {
+      throw DamagedEntryError(error.get_code(), "{}", entry->record.failure);
+    }
+    return DrainResult::kLocked;  // It is readable again.
   } else {
     try {
       const Upload upload = open_verified_data(*entry);
@@ -244,6 +280,19 @@ OutboxEntry CheckpointOutbox::discard_entry(std::uint64_t index) {
   return *entry;
 }
 
+std::optional<Path> CheckpointOutbox::quarantine_entry(std::uint64_t index) {
+  const std::optional<FileDescriptor> entry_lock = try_lock_entry(index);
+  if (!entry_lock || !read_entry(index, /*has_other_owner=*/false)) return std::nullopt;
+  Path path = directory_ / "damaged" / get_entry_path(index).filename();
+  create_directories_durably(file_system_, path.parent_path());
+  if (file_system_.get_status(get_data_path(index))) {
+    file_system_.rename_path(get_data_path(index), path, RenameMode::kReplace);
+    file_system_.sync_directory(path.parent_path());
+  }
+  remove_entry(index);
+  return path;
+}
+
 std::string CheckpointOutbox::bind_stream(const std::string& stream) {
   const FileDescriptor list_lock = lock_list();
   const Path path = directory_ / "stream";
@@ -303,9 +352,12 @@ std::optional<OutboxEntry> CheckpointOutbox::read_entry(std::uint64_t index, boo
   using enum OutboxState;
   const Path path = get_entry_path(index);
   OutboxEntry entry{.index = index};
-  const bool has_record = file_system_.get_status(path / "record").has_value();
+  const bool is_hold_over =
+      !has_other_owner && !file_system_.get_status(path / "record") && file_system_.get_status(path / "held");
+  const Path record_path = path / (is_hold_over ? "held" : "record");
+  const bool has_record = file_system_.get_status(record_path).has_value();
   try {
-    entry.record = read_outbox_record(file_system_, path / (has_record ? "record" : "intent"));
+    entry.record = read_outbox_record(file_system_, has_record ? record_path : path / "intent");
   } catch (const Error& error) {
     if (!file_system_.get_status(path)) return std::nullopt;
     if (has_record) entry.record.failure = error.what();
@@ -381,7 +433,9 @@ Upload CheckpointOutbox::open_verified_data(const OutboxEntry& entry) const {
     try {
       return read_data();
     } catch (const Error& error) {
-      throw DamagedEntryError(ErrorCode::kMalformedData, "{}", error.what());
+      const bool is_gone =
+          error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kMalformedData;
+      throw DamagedEntryError(is_gone ? ErrorCode::kMalformedData : ErrorCode::kIo, "{}", error.what());
     }
   };
   const DamagedEntryError change_error(

@@ -2,8 +2,10 @@
 //
 //   entries/INDEX/intent    The record without its checksum. Not synced.
 //   entries/INDEX/data      Hard links to the checkpoint's files, or copies.
+//   entries/INDEX/held      The record that applies if the committer ends while it awaits a confirmation.
 //   entries/INDEX/record    Written once `data` is durable: the commit point.
 //   entries/INDEX.removed   An entry that is being deleted. The highest stays, so no index is used twice.
+//   damaged/INDEX           What is left of an entry that differs from its commit.
 //   lock                    Byte 0 locks the list of entries, and byte INDEX that entry.
 //   sources, stream         Digests of recently committed paths; the stream of the first drainer.
 #pragma once
@@ -26,9 +28,21 @@ struct OutboxRecord {
   std::vector<std::string> executable_paths;  // A later chmod of the source also reaches its links.
   std::optional<GroupMember> group_member;
   bool has_reused_links = false;  // It links to files whose name the job seems to reuse.
+  // Only in `held`: the entry is no step if source_path has a file that `data` lacks.
+  bool needs_source_check = false;
   OBT_FIELDS(name, source_path, idempotency_key, size_bytes, crc64, is_superseded, failure, executable_paths,
-             group_member, has_reused_links)
+             group_member, has_reused_links, needs_source_check)
 };
+
+// What a held commit becomes if its job ends without confirming it.
+enum class UnconfirmedAction {
+  kCheck,    // It is canceled if the job has added a file to the source.
+  kCommit,   // It is committed as requested.
+  kUngroup,  // It is committed outside its group, under a name from which no job resumes.
+};
+
+// Applies UnconfirmedAction::kUngroup.
+void remove_from_group(OutboxRecord& record);
 
 // A job cannot resume from an entry with the other names, so those supersede no checkpoint that it needs.
 inline bool is_resumable_name(std::string_view name) { return !name.starts_with("weights-only-"); }
@@ -41,7 +55,7 @@ struct OutboxEntry {
   OutboxRecord record;  // If it is unreadable, only `failure` is set.
 };
 
-// An entry's data or record differs from what was committed.
+// An entry's data or record differs from what was committed (kMalformedData), or cannot be read (kIo).
 struct DamagedEntryError : Error {
   using Error::Error;
 };
@@ -75,8 +89,12 @@ class CheckpointOutbox {
   // keep_latest - 1 count if keep_latest is not 0. It syncs nothing, because the job waits for it.
   std::optional<Reservation> reserve_entry(const OutboxRecord& record, std::uint64_t limit_bytes,
                                            std::uint32_t keep_latest);
-  // Syncs the entry's data, computes its checksum, calls verify_data(), and then commits it durably.
+  // Computes the entry's checksum, calls verify_data(), and syncs the data.
   void seal_entry(Reservation& reservation, const std::function<void()>& verify_data);
+  // Makes a sealed entry survive the end of this process, and a power loss. No drainer takes it before that.
+  void hold_entry(const Reservation& reservation, UnconfirmedAction action);
+  // Commits a sealed entry durably.
+  void commit_entry(Reservation& reservation);
   void cancel_reservation(const Reservation& reservation) { remove_entry(reservation.entry.index); }
 
   // Passes the lowest entry to handle_entry(), and removes it unless that throws.
@@ -88,6 +106,8 @@ class CheckpointOutbox {
   // have to wait for that copy.
   void copy_reused_links();
   OutboxEntry discard_entry(std::uint64_t index);
+  // Removes the entry from the queue, and returns the path that its data then has. nullopt if it is in use.
+  std::optional<Path> quarantine_entry(std::uint64_t index);
   // Returns the stream of the first call, so that drainers cannot split the entries between streams.
   std::string bind_stream(const std::string& stream);
 
@@ -107,6 +127,7 @@ class CheckpointOutbox {
   std::optional<OutboxEntry> read_entry(std::uint64_t index, bool has_other_owner) const;
   std::vector<OutboxEntry> read_entries(const Listing& listing) const;
   void write_record(const OutboxEntry& entry);
+  bool has_source_grown(const OutboxEntry& entry) const;
   void replace_links(const Path& path, const Path& copy_path);
   bool remember_source(const std::string& source_path);
   Upload open_data(const OutboxEntry& entry) const;

@@ -19,6 +19,8 @@ struct CommitOptions {
   bool should_copy = false;
   bool should_link = false;
   bool should_hold = false;
+  std::string unconfirmed_action = "check";
+  std::string small_file_size = "64KiB";
   std::string limit;
   std::string timeout;
 };
@@ -28,20 +30,22 @@ struct OutboxCommandOptions {
   std::uint64_t index = 0;
 };
 
-struct CanceledCommitError : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
-
-// Each of the job's processes writes `c` once it has checked the source, so a kill leaves no byte.
-void wait_for_commit_decision(const AddedEntryFinder& find_added_entry) {
-  bool is_checked = false;
+// A kill of the job leaves no byte.
+bool wait_for_commit_decision() {
+  bool is_confirmed = false;
   for (int byte = std::getchar(); byte != EOF; byte = std::getchar()) {
-    if (byte == 'n') throw CanceledCommitError("the job has canceled its commit");
-    if (byte == 'y') return;
-    is_checked = true;
+    if (byte == 'n') throw CanceledCommitError("");  // The job knows its reason.
+    if (byte == 'y') return true;
+    is_confirmed = true;
   }
-  if (const std::optional<std::string> path = is_checked ? std::nullopt : find_added_entry())
-    throw CanceledCommitError(fmt::format("the job added {} after the capture", *path));
+  return is_confirmed;
+}
+
+UnconfirmedAction parse_unconfirmed_action(std::string_view text) {
+  if (text == "check") return UnconfirmedAction::kCheck;
+  if (text == "commit") return UnconfirmedAction::kCommit;
+  if (text == "ungroup") return UnconfirmedAction::kUngroup;
+  throw UsageError(fmt::format("--if-unconfirmed: expected check, commit or ungroup, not \"{}\"", text));
 }
 
 Json describe_entry_fields(const OutboxEntry& entry) {
@@ -68,7 +72,9 @@ ExitStatus run_commit(const GlobalOptions& global_options, const CommitOptions& 
   if (options.should_link) request.capture_mode = CaptureMode::kLink;
   if (!options.limit.empty()) request.limit_bytes = parse_option("--limit", options.limit, parse_byte_size);
   request.handle_capture = std::bind_front(print_event, "captured");
-  if (options.should_hold) request.confirm_commit = wait_for_commit_decision;
+  if (options.should_hold) request.wait_for_confirmation = wait_for_commit_decision;
+  request.unconfirmed_action = parse_unconfirmed_action(options.unconfirmed_action);
+  request.small_file_bytes = parse_option("--copy-below", options.small_file_size, parse_byte_size);
   const MonotonicTime deadline =
       options.timeout.empty()
           ? MonotonicTime::max()
@@ -97,9 +103,13 @@ ExitStatus run_commit(const GlobalOptions& global_options, const CommitOptions& 
   } catch (const Error& error) {
     fmt::print(stderr, "obt: older entries are not superseded: {}\n", error.what());
   }
-  return ExitStatus::kSuccess;
+  if (!request.group_member || entry->record.group_member) return ExitStatus::kSuccess;
+  fmt::print(stderr, "obt: {} is archived as {}, outside its group: the job has ended before it was whole\n",
+             request.source_path.string(), entry->record.name);
+  return ExitStatus::kAbandonedOrFailed;
 } catch (const CanceledCommitError& error) {
-  fmt::print(stderr, "obt: {} is not committed: {}\n", options.request.source_path.string(), error.what());
+  if (*error.what() != '\0')
+    fmt::print(stderr, "obt: {} is not committed: {}\n", options.request.source_path.string(), error.what());
   return ExitStatus::kAbandonedOrFailed;
 }
 
@@ -164,6 +174,13 @@ void register_commit_command(Command root) {
   command.add_flag("--hold", &options.should_hold,
                    "After the capture, wait for `y` or the end of standard input. `n` cancels with status 5, "
                    "and so does an added file if the input is empty");
+  command
+      .add_option("--if-unconfirmed", &options.unconfirmed_action,
+                  "If that input is empty: `check` for added files (default), `commit`, or `ungroup`, which "
+                  "commits it as weights-only-NAME")
+      .set_value_name("ACTION");
+  command.add_option("--copy-below", &options.small_file_size, "Always copy smaller files (default: 64KiB)")
+      .set_value_name("SIZE");
   command
       .add_option("--limit", &options.limit,
                   "Wait while the outbox would exceed this (default: the free space)")

@@ -82,7 +82,8 @@ std::optional<Content> find_fallback_content(const Content& content) {
                  .payload_sha256 = content.sha256,
                  .segment_bytes = content.segment_bytes,
                  .origin = content.encoded_origin,
-                 .can_be_base = content.can_be_base};
+                 .can_be_base = content.can_be_base,
+                 .group_member = content.group_member};
 }
 
 InboxBases::InboxBases(const PublisherEnvironment& environment, InboxSpace& space, ProblemRegistry& problems)
