@@ -16,7 +16,7 @@ it has destroyed, and throws the same error.
 
 - The control is a block of the same file that is not all zeros, because a hole is read without the disk.
 - A file without such a block, as most records are, uses a nearby file of the same device. That is weaker evidence, so the first verdict waits 2 s. Three
-  unreadable files in a directory, without a readable one, are an outage.
+  unreadable files in the smallest directory tree that has as many, without a readable one, are an outage.
 - A journal file without any readable block still gets ten minutes, because giving it up cannot be undone.
 
 ## Options that were rejected

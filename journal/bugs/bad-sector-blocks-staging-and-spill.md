@@ -11,4 +11,4 @@ every pull of an inbox. One in a spilled range kept its push `queued`. A flipped
 
 **Cost.** None while reads succeed.
 
-**Test.** `tests/system/test_read_faults.py`.
+**Test.** `tests/system/test_damaged_files.py`.

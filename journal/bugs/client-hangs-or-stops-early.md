@@ -19,7 +19,7 @@ response. It then resets its connection, and a node discards the unread request 
 
 ## Cost
 
-`wait` on a node that is down fails after 90 s, or with 4 at its `--timeout`, instead of at once. A request still waits for a node that answers `/health` while its disk is stalled.
+`wait` on a node that is down fails after 90 s, or with 4 at its `--timeout`, instead of at once. A [stalled disk](command-waits-for-stalled-disk.md) was handled later.
 
 ## Test
 

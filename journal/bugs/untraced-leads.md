@@ -25,4 +25,3 @@ Testers, all models, saw these but could not repeat or trace them.
 | `operator` | The key of a ground request of c390eff is forgotten once the gateway's disk is lost too. |
 | `recoveries` | By reading, a gateway stores that it has heard a node even while its store is unmounted and no receipt is verified. A contact that delivers the summary but not a pull's request would then permit the collection of its shard. |
 | `recoveries` | By reading, a first file that is already staged still counts its staging in `missing_bytes`, so the backlog of a stream behind a foreign file may be limited needlessly. |
-| `uploads` | A backup had a file's record, but only 1 of its 4 bytes. After the restore and `archive accept`, the push stayed `visible`, because the recovery checks such a file only for absence. In a directory store, `verify` names the file and exits with 1. `get` exits with 1 and creates no destination, but reports a partial response and suggests resuming, which cannot help. `prune --keep 1` names the file, does not count it, and keeps the intact one before it. These three were not tried with S3. |

@@ -34,6 +34,7 @@ struct CallState {
   MonotonicTime activity_time = std::chrono::steady_clock::now();
   std::uint64_t skipped_bytes = 0;
   bool is_stalled = false;
+  bool is_disk_stalled = false;
   bool is_request_sent = false;
   bool is_repetition_refused = false;
   std::uint64_t sent_body_bytes = 0;
@@ -66,15 +67,26 @@ std::size_t write_response_body(char* data, std::size_t, std::size_t size, CallS
   }
 }
 
-// Returns whether the server answers, and has a reason for not reading the rest of an upload.
-bool probe_server(const CallState& state) {
+bool has_stalled_disk(const nlohmann::json& health) {
+  if (!health.contains("problems") || !health.contains("node")) return false;
+  return std::ranges::any_of(health["problems"], [&](const nlohmann::json& problem) {
+    return problem.contains("kind") && problem["kind"] == "disk_stalled" && problem.contains("nodes") &&
+           std::ranges::count(problem["nodes"], health["node"]) > 0;
+  });
+}
+
+// Returns whether the server answers, has a working disk, and has a reason for not reading the rest of an
+// upload.
+bool probe_server(CallState& state) {
   HttpClient client(state.endpoint, state.server_timeout);
   client.set_cancellation_check(state.is_cancelled);
   try {
     const HttpResult result = client.perform_call(
         {.target = {"/health"}, .stall_timeout = state.server_timeout / kProbesPerTimeout});
-    if (state.sent_body_bytes == 0 || state.is_body_sent) return true;
     const auto health = nlohmann::json::parse(result.body, nullptr, /*allow_exceptions=*/false);
+    state.is_disk_stalled = has_stalled_disk(health);
+    if (state.is_disk_stalled) return false;
+    if (state.sent_body_bytes == 0 || state.is_body_sent) return true;
     return health.contains("has_queued_uploads") && health["has_queued_uploads"] == true;
   } catch (const Error&) {
     return false;
@@ -207,6 +219,7 @@ Error make_call_error(const HttpEndpoint& endpoint, const CallState& state, CURL
                           ? "the connection closed"
                           : curl_easy_strerror(state.is_stalled ? CURLE_OPERATION_TIMEDOUT : result);
   if (result != CURLE_ABORTED_BY_CALLBACK && !detail.empty()) cause += fmt::format(" ({})", detail);
+  if (state.is_stalled && state.is_disk_stalled) cause += ". The node lists the problem disk_stalled";
   if (result == CURLE_SSL_CONNECT_ERROR)
     cause += ". The node may lack its certificate from `obt keygen`, or run a version without TLS";
   const bool has_body = state.call.source && state.call.body_bytes != 0;

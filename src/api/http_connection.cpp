@@ -88,7 +88,10 @@ class Exchange {
     if (is_head_request()) {
       http::write(stream_, message);
     } else if (response.body_bytes) {
-      write_sized_body(message, response);
+      if (const std::optional<Error> error = write_sized_body(message, response)) {
+        return write_response({.status = to_http_status(error->get_code()),
+                               .body = format_json({{"error", error->what()}}) + '\n'});
+      }
     } else if (response.write_body && is_http_1_0()) {
       write_until_close(message, response);
     } else if (response.write_body) {
@@ -195,25 +198,38 @@ class Exchange {
     return bytes.size() - parser_.get().body().size;
   }
 
-  // The last byte is withheld until the size is confirmed, so that a wrong size truncates the response.
-  void write_sized_body(http::response<http::string_body>& message, const HttpResponse& response) {
+  // The header is withheld until the first byte, and an error before that is returned. The last byte is
+  // withheld until the size is confirmed, so that a wrong size truncates the response.
+  std::optional<Error> write_sized_body(http::response<http::string_body>& message,
+                                        const HttpResponse& response) {
     http::response_serializer<http::string_body> serializer(message);
-    http::write_header(stream_, serializer);
+    bool is_header_sent = false;
+    const auto send_bytes = [&](ByteView bytes) {
+      if (!std::exchange(is_header_sent, true)) http::write_header(stream_, serializer);
+      boost::asio::write(stream_, boost::asio::buffer(bytes.data(), bytes.size()));
+    };
     std::uint64_t remaining_bytes = *response.body_bytes;
     Bytes last_byte;
     const auto make_size_error = [&] {
-      return Error(ErrorCode::kMalformedData, "the content does not have size_bytes={}",
+      return Error(ErrorCode::kMalformedData,
+                   "the stored content is damaged: the requested range does not have size_bytes={}",
                    *response.body_bytes);
     };
-    response.write_body([&](ByteView bytes) {
-      if (bytes.size() > remaining_bytes) throw make_size_error();
-      if (bytes.empty()) return;
-      remaining_bytes -= bytes.size();
-      if (remaining_bytes == 0) last_byte = {bytes.back()};
-      boost::asio::write(stream_, boost::asio::buffer(bytes.data(), bytes.size() - last_byte.size()));
-    });
-    if (remaining_bytes > 0) throw make_size_error();
-    boost::asio::write(stream_, boost::asio::buffer(last_byte));
+    try {
+      response.write_body([&](ByteView bytes) {
+        if (bytes.size() > remaining_bytes) throw make_size_error();
+        if (bytes.empty()) return;
+        remaining_bytes -= bytes.size();
+        if (remaining_bytes == 0) last_byte = {bytes.back()};
+        send_bytes(bytes.first(bytes.size() - last_byte.size()));
+      });
+      if (remaining_bytes > 0) throw make_size_error();
+    } catch (const Error& error) {
+      if (is_header_sent) throw;
+      return error;
+    }
+    send_bytes(last_byte);
+    return std::nullopt;
   }
 
   void write_chunked(http::response<http::string_body>& message, const HttpResponse& response) {

@@ -62,8 +62,9 @@ void HttpServer::accept_connection() {
   const std::lock_guard lock(mutex_);
   // Clients must not use up the descriptors that the store needs.
   if (open_descriptors_.size() >= std::min<std::size_t>(kMaximumConnectionCount, getdtablesize() / 2)) return;
-  open_descriptors_.insert(descriptor);
-  pool_.submit_job([this, connection] { serve_connection(connection->get()); });
+  // Without any thread the connection is closed, because a request waits for the loop.
+  if (pool_.try_submit_job([this, connection] { serve_connection(connection->get()); }))
+    open_descriptors_.insert(descriptor);
 }
 
 void HttpServer::serve_connection(int descriptor) {

@@ -100,7 +100,8 @@ HttpResponse check_health(const ApiCall& call) {
 // Only a token for all streams sees their names.
 HttpResponse show_metrics(const ApiCall& call) {
   // Each query waits 5 s for a gateway that hangs, and a scrape usually has a timeout of 10 s.
-  auto future_risks = std::async(std::launch::async, collect_risk_table, std::cref(call));
+  auto future_risks =
+      std::async(std::launch::async | std::launch::deferred, collect_risk_table, std::cref(call));
   Overview overview = collect_fleet_overview(call);
   RiskTable risks = future_risks.get();
   if (call.token.name.empty() || call.token.is_restricted()) {

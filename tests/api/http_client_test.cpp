@@ -73,6 +73,33 @@ TEST(HttpClientTest, SlowRequestLastsWhileTheServerAnswersOthers) {
   shutdown(listener.get(), SHUT_RDWR);
 }
 
+TEST(HttpClientTest, RequestEndsWhileTheServerListsAStalledDisk) {
+  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0), "create a socket");
+  HttpClient client({"node sat-01", "http://" + start_listening(listener.get()), "token"}, 3s);
+  client.set_cancellation_check([deadline = std::chrono::steady_clock::now() + 60s] {
+    return std::chrono::steady_clock::now() > deadline;
+  });
+  const std::jthread server([&] {
+    const std::string body =
+        R"({"node": "sat-01", "problems": [{"kind": "disk_stalled", "nodes": ["sat-01"]}]})";
+    const std::string response =
+        fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", body.size(), body);
+    const FileDescriptor stalled_connection(accept(listener.get(), nullptr, nullptr), "accept a connection");
+    for (int connection = 0; (connection = accept(listener.get(), nullptr, nullptr)) >= 0;
+         close(connection)) {
+      std::array<char, 1024> request{};
+      recv(connection, request.data(), request.size(), 0);
+      send(connection, response.data(), response.size(), MSG_NOSIGNAL);
+    }
+  });
+  EXPECT_THAT(
+      [&] {
+        client.perform_call({"POST", {"/"}});
+      },
+      testing::ThrowsMessage<Error>(testing::HasSubstr("disk_stalled")));
+  shutdown(listener.get(), SHUT_RDWR);
+}
+
 TEST(HttpClientTest, UploadOutlastsItsTimeoutOnlyInAQueue) {
   for (const bool has_queue : {false, true}) {
     const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0), "create a socket");

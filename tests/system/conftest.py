@@ -9,6 +9,7 @@ from pathlib import Path, PosixPath
 import pytest
 from browser_support import start_browser
 from lab_support import Cluster, run_scenario, write_scenario
+from read_fault_support import fault_libraries, faulty_cluster  # noqa: F401
 from s3_support import MinioServer, format_archive_settings
 from watch_support import TrainingDirectory
 

@@ -22,6 +22,19 @@ std::uint64_t bisect_indices(std::uint64_t begin, std::uint64_t end,
   return index == indices.end() ? end : *index;
 }
 
+// Without the intent, nothing tells which files its batch has exposed, or which its author may still expose.
+std::optional<IntentRecord> load_open_intent(ObjectStore& store, const std::string& key) {
+  try {
+    return load_record<IntentRecord>(store, key);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kMalformedData || store.find_log_registry() == nullptr) throw;
+    throw Error(ErrorCode::kUnavailable,
+                "{}; run `obt archive accept`, which gives up that unfinished batch, and publishes its "
+                "transfers again",
+                error.what());
+  }
+}
+
 }  // namespace
 
 // A stream's objects are exposed in order, so its last object proves that all of its proposals took effect.
@@ -133,8 +146,7 @@ BatchSegment PublicationLog::read_batches(const LogPosition& position, Takeover 
   BatchSegment segment{commits_.read_records<CommitRecord>(position)};
   if (segment.snapshot_index) segment.snapshot = read_snapshot(*segment.snapshot_index, segment.end.epoch);
   if (!segment.is_at_end || takeover == Takeover::kNone) return segment;
-  const auto intent =
-      load_record<IntentRecord>(store_, commits_.format_key(segment.end.next_index, kIntentSuffix));
+  const auto intent = load_open_intent(store_, commits_.format_key(segment.end.next_index, kIntentSuffix));
   if (!intent && segment.end.next_index == 0) check_empty_log(segment.end.epoch);
   const bool is_next_batch = segment.end == position;
   segment.has_open_batch =

@@ -91,7 +91,7 @@ SpillArea::SpillArea(EventLoop& loop, ProblemRegistry& problems, CustodyStore& l
   try {
     names = list_chunk_names();
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kUnavailable) throw;
+    spdlog::warn("the listing of {} will be repeated: {}", key_, error.what());
   }
   may_have_unlisted_chunks_ = names.empty();
   add_listed_chunks(names);

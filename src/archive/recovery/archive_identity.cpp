@@ -20,6 +20,11 @@ std::vector<std::uint64_t> list_numbers(ObjectStore& store, const char* key, int
 
 std::string format_epoch_key(std::uint64_t number) { return fmt::format("{}/{}", kEpochsKey, number); }
 
+bool is_intent_damaged(ObjectStore& store, const std::string& key) {
+  // An intent is never replaced, so one that is created during this call is not taken for damaged.
+  return store.read_record(key) && !load_intact_record<IntentRecord>(store, key);
+}
+
 }  // namespace
 
 StoreIdentity read_store_identity(ObjectStore& store) {
@@ -83,8 +88,15 @@ void begin_epoch(ObjectStore& store, std::set<std::string> closed_logs, std::spa
     if (!log.lost_indices.empty()) damaged_logs.insert(key);
   }
   std::ranges::move(list_log_keys(store), std::inserter(closed_logs, closed_logs.end()));
-  for (const std::string& key : closed_logs)
-    epoch.logs[key] = open_log(store, key).survey_records(damaged_logs.contains(key));
+  for (const std::string& key : closed_logs) {
+    const RecordLog log = open_log(store, key);
+    AcceptedLog& accepted = epoch.logs[key] = log.survey_records(damaged_logs.contains(key));
+    if (key.starts_with(kPublicationLogsKey) &&
+        is_intent_damaged(store, log.format_key(accepted.end_index, kIntentSuffix))) {
+      accepted.lost_indices.add_range({accepted.end_index, accepted.end_index + 1});
+      ++accepted.end_index;
+    }
+  }
   // If the key exists, another gateway has just accepted the store.
   store.create_record(format_epoch_key(epoch.number), encode_record(epoch));
 }

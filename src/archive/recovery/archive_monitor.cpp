@@ -54,7 +54,8 @@ ArchiveMonitor::ArchiveMonitor(NodeContext& context, GuardedStore& store, StoreM
     run_probe(probe);
   } catch (const Error& error) {
     // `rm` and `prune` need a gateway on a full store, and after a power loss the store may start later.
-    if (error.get_code() != ErrorCode::kStorageExhausted && error.get_code() != ErrorCode::kUnavailable)
+    // Only a store that answers, and is unsafe or of a later release, ends the start.
+    if (error.get_code() == ErrorCode::kInvalidArgument || error.get_code() == ErrorCode::kMalformedData)
       throw;
     probe_error = error;
   }

@@ -122,6 +122,14 @@ void LogRecovery::compare_log(const std::string& node_name, Differences& differe
   files_.visit_vanished_files(visible_query, [&](const std::vector<TransferStatus>& files) {
     for (const TransferStatus& file : files) absent_ids.insert(file.id);
   });
+  // A file system tool may have copied a part of a file. In a remote store an object appears whole.
+  visible_query.is_deleted = false;
+  const auto check_length = [&](TransferStatus file) {
+    if (is_supply_stream(file.stream) || absent_ids.contains(file.id)) return;
+    files_.mark_incomplete_files({&file, 1});
+    if (file.is_deleted) absent_ids.insert(file.id);
+  };
+  if (!store_->is_remote()) catalog_.visit_statuses(check_length, visible_query);
   std::vector<TransferStatus> lost_statuses;
   const auto compare_status = [&](TransferStatus status) {
     if (!is_logged_outcome(status)) return;

@@ -9,7 +9,8 @@
 #include <fstream>
 #include <mutex>
 
-#include "base/core/error.h"
+#include "base/core/block_io.h"
+#include "base/platform/failed_read.h"
 
 namespace obt {
 namespace {
@@ -39,15 +40,44 @@ Page copy_with_checksum(const void* bytes, std::uint64_t offset) {
 struct ChecksumMethods {
   sqlite3_io_methods methods;
   const sqlite3_io_methods* base_methods;
+  const char* path;  // SQLite keeps it until the file is closed.
 };
 
 const sqlite3_io_methods& get_base_methods(const sqlite3_file* file) {
   return *reinterpret_cast<const ChecksumMethods*>(file->pMethods)->base_methods;
 }
 
+// The default VFS takes each EIO for corruption. This returns SQLITE_CORRUPT only for a bad sector.
+int read_bytes(sqlite3_file* file, void* bytes, int size, sqlite3_int64 offset) {
+  const sqlite3_io_methods& methods = get_base_methods(file);
+  const int result = methods.xRead(file, bytes, size, offset);
+  if (result == SQLITE_OK || result == SQLITE_IOERR_SHORT_READ) return result;
+  sqlite3_int64 file_bytes = 0;
+  if (result != SQLITE_IOERR_CORRUPTFS || methods.xFileSize(file, &file_bytes) != SQLITE_OK)
+    return SQLITE_IOERR;
+  const auto read_block = [&](std::uint64_t block_offset, MutableByteView block) -> ssize_t {
+    const auto count = static_cast<int>(std::min<std::uint64_t>(block.size(), file_bytes - block_offset));
+    if (methods.xRead(file, block.data(), count, block_offset) == SQLITE_OK) return count;
+    errno = EIO;
+    return -1;
+  };
+  try {
+    const MutableByteView view(static_cast<std::uint8_t*>(bytes), size);
+    const FailedFile failed_file{reinterpret_cast<const ChecksumMethods*>(file->pMethods)->path,
+                                 static_cast<std::uint64_t>(file_bytes), read_block};
+    const MutableByteView remainder = view.subspan(repeat_failed_read(failed_file, offset, view));
+    std::ranges::fill(remainder, 0);
+    return remainder.empty() ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
+  } catch (const UnreadableDataError&) {
+    return SQLITE_CORRUPT;
+  } catch (const std::exception&) {
+    return SQLITE_IOERR;
+  }
+}
+
 // SQLite also reads parts of the first page, before it reads all of it.
 int read_page(sqlite3_file* file, void* bytes, int size, sqlite3_int64 offset) {
-  const int result = get_base_methods(file).xRead(file, bytes, size, offset);
+  const int result = read_bytes(file, bytes, size, offset);
   if (result != SQLITE_OK || size != kPageBytes) return result;
   return std::memcmp(copy_with_checksum(bytes, offset).data(), bytes, size) == 0 ? SQLITE_OK : SQLITE_CORRUPT;
 }
@@ -62,11 +92,12 @@ int open_file(sqlite3_vfs* vfs, const char* name, sqlite3_file* file, int flags,
   sqlite3_vfs* base_vfs =
       sqlite3_vfs_find(std::string_view(vfs->zName) == kExclusiveVfsName ? kExclusiveBaseVfsName : nullptr);
   const int result = base_vfs->xOpen(base_vfs, name, file, flags, result_flags);
-  if (result != SQLITE_OK || (flags & SQLITE_OPEN_MAIN_DB) == 0) return result;
+  if (result != SQLITE_OK || (flags & (SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_WAL)) == 0) return result;
   auto* state = new (reinterpret_cast<char*>(file) + vfs->szOsFile - sizeof(ChecksumMethods))
-      ChecksumMethods{*file->pMethods, file->pMethods};
-  state->methods.xRead = read_page;
-  state->methods.xWrite = write_page;
+      ChecksumMethods{*file->pMethods, file->pMethods, name};
+  const bool is_log = (flags & SQLITE_OPEN_WAL) != 0;
+  state->methods.xRead = is_log ? read_bytes : read_page;
+  if (!is_log) state->methods.xWrite = write_page;
   file->pMethods = &state->methods;
   return SQLITE_OK;
 }

@@ -18,8 +18,8 @@ namespace {
 constexpr int kConfirmationCount = 6;
 constexpr Duration kFileRecoveryTimeout = 2s;
 constexpr Duration kUnreadableFileLifetime = 60s;
-constexpr std::size_t kMaximumControlFileCount = 32;
-// This many unreadable files in one directory are an outage.
+constexpr std::size_t kMaximumSearchedEntryCount = 128;  // In one tree.
+// This many unreadable files in a tree without a readable one are an outage.
 constexpr std::size_t kOutageFileCount = 3;
 
 using ControlRead = std::function<bool()>;  // Returns whether the control block is readable.
@@ -50,42 +50,44 @@ ControlSearch find_control_block(const FailedFile& file, std::uint64_t failed_of
   return search;
 }
 
-// Nullopt unless `path` is a regular file with content.
-std::optional<FailedFile> open_control_file(const Path& path) {
-  struct stat status {};
-  if (lstat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || status.st_size == 0)
-    return std::nullopt;
+std::optional<FailedFile> open_control_file(const Path& path, std::uint64_t size_bytes) {
   const int result = open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
   if (result < 0) return std::nullopt;
-  return FailedFile{path, static_cast<std::uint64_t>(status.st_size),
+  return FailedFile{path, size_bytes,
                     [descriptor = std::make_shared<FileDescriptor>(result, "open a file")](
                         std::uint64_t offset, MutableByteView bytes) {
                       return read_uncached_block(descriptor->get(), offset, bytes);
                     }};
 }
 
-// Searches the directory of `path`, and then the nearest ancestor on the same device that has files.
+// Searches the tree of the directory of `path`, and then those of its ancestors on the same device.
 ControlRead find_control_file(const Path& path) {
+  namespace fs = std::filesystem;
   std::optional<dev_t> device;
   std::size_t failure_count = 0;
-  for (Path child = std::filesystem::absolute(path); child.has_relative_path(); child = child.parent_path()) {
+  for (Path child = fs::absolute(path); child.has_relative_path() && failure_count < kOutageFileCount;
+       child = child.parent_path()) {
     struct stat status {};
     if (stat(child.parent_path().c_str(), &status) != 0 || status.st_dev != device.value_or(status.st_dev))
       return nullptr;
-    const bool is_ancestor = std::exchange(device, status.st_dev).has_value();
-    const std::size_t earlier_failure_count = failure_count;
+    device = status.st_dev;
     std::error_code error;
-    for (std::filesystem::directory_iterator entry(child.parent_path(), error), end;
-         entry != end && failure_count < kMaximumControlFileCount; entry.increment(error)) {
-      const std::optional<FailedFile> file =
-          entry->path().filename() == child.filename() ? std::nullopt : open_control_file(entry->path());
+    fs::recursive_directory_iterator entry(child.parent_path(), fs::directory_options::skip_permission_denied,
+                                           error);
+    for (std::size_t count = 0; entry != fs::end(entry) && count < kMaximumSearchedEntryCount;
+         ++count, entry.increment(error)) {
+      if (entry->path() == child || lstat(entry->path().c_str(), &status) != 0 || status.st_dev != device) {
+        entry.disable_recursion_pending();
+        continue;
+      }
+      if (!S_ISREG(status.st_mode)) continue;
+      const std::optional<FailedFile> file = open_control_file(entry->path(), status.st_size);
       if (!file) continue;
       const ControlSearch search = find_control_block(*file, /*failed_offset=*/INT64_MAX);
       if (search.read_control) return search.read_control;
-      if (!search.has_readable_block) ++failure_count;
+      if (!search.has_readable_block && file->size_bytes > 0) ++failure_count;
     }
-    if (error || failure_count >= kOutageFileCount || (is_ancestor && failure_count > earlier_failure_count))
-      return nullptr;
+    if (error && error != std::errc::no_such_file_or_directory) return nullptr;
   }
   return nullptr;
 }

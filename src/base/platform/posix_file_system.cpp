@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <thread>
 
+#include "base/platform/blocking_call.h"
 #include "base/platform/directory_entries.h"
 #include "base/platform/failed_read.h"
 #include "base/platform/resolved_path.h"
@@ -36,6 +37,7 @@ bool is_private_path(const PosixFileSystemOptions& options, const Path& path) {
 
 FileDescriptor open_path(const PosixFileSystemOptions& options, const Path& path, int flags,
                          mode_t permissions) {
+  const BlockingCall call(path);
   const ResolvedPath resolved = resolve_path(options, "open", path);
   if (resolved.is_untrusted()) flags |= O_NOFOLLOW | O_NONBLOCK;  // A FIFO would block the call.
   const int result = TEMP_FAILURE_RETRY(
@@ -79,21 +81,25 @@ class PosixFile final : public File {
   }
 
   void sync_file_system() {
+    const BlockingCall call(path_);
     std::this_thread::sleep_for(sync_delay_);
     if (syncfs(descriptor_) != 0) throw_errno("sync the file system of", path_);
   }
 
   void sync_metadata() {
+    const BlockingCall call(path_);
     std::this_thread::sleep_for(sync_delay_);
     if (fsync(descriptor_) != 0) throw_errno("sync", path_);
   }
 
   // syncfs() reports a failed writeback only to its first caller, which may be another process.
   void check_writeback() {
+    const BlockingCall call(path_);
     if (sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WAIT_AFTER) != 0) throw_errno("sync", path_);
   }
 
   std::size_t read_at(std::uint64_t offset, MutableByteView bytes) override {
+    const BlockingCall call(path_);
     std::size_t total = 0;
     while (total < bytes.size()) {
       const ssize_t count =
@@ -111,6 +117,7 @@ class PosixFile final : public File {
   }
 
   void write_at(std::uint64_t offset, ByteView bytes) override {
+    const BlockingCall call(path_);
     while (!bytes.empty()) {
       const ssize_t count = TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), bytes.size(), offset));
       if (count < 0) throw_errno("write", path_);
@@ -120,6 +127,7 @@ class PosixFile final : public File {
   }
 
   void write_parts_at(std::uint64_t offset, std::span<const ByteView> parts) override {
+    const BlockingCall call(path_);
     std::vector<iovec> vectors;
     vectors.reserve(parts.size());
     ssize_t total = 0;
@@ -133,25 +141,32 @@ class PosixFile final : public File {
   }
 
   void sync_data() override {
+    const BlockingCall call(path_);
     std::this_thread::sleep_for(sync_delay_);
     if (fdatasync(descriptor_) != 0) throw_errno("sync", path_);
   }
 
   std::uint64_t get_size() override {
+    const BlockingCall call(path_);
     struct stat status {};
     if (fstat(descriptor_, &status) != 0) throw_errno("stat", path_);
     return status.st_size;
   }
 
   void set_size(std::uint64_t size_bytes) override {
+    const BlockingCall call(path_);
     if (TEMP_FAILURE_RETRY(ftruncate(descriptor_, size_bytes)) != 0) throw_errno("resize", path_);
   }
 
   // ext4 runs a file's direct writes concurrently only if they allocate no blocks. The writes report any
   // error.
-  void preallocate_range(Range range) override { fallocate(descriptor_, 0, range.begin, range.size()); }
+  void preallocate_range(Range range) override {
+    const BlockingCall call(path_);
+    fallocate(descriptor_, 0, range.begin, range.size());
+  }
 
   void punch_hole(Range range) override {
+    const BlockingCall call(path_);
     constexpr int kMode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
     if (range.empty()) return;
     if (TEMP_FAILURE_RETRY(fallocate(descriptor_, kMode, range.begin, range.size())) != 0) {
@@ -178,6 +193,7 @@ std::unique_ptr<File> PosixFileSystem::open_file(const Path& path, OpenMode mode
 }
 
 std::optional<FileStatus> PosixFileSystem::get_status(const Path& path) {
+  const BlockingCall call(path);
   const ResolvedPath resolved(path, options_.untrusted_directories);
   struct stat status {};
   int error_number = resolved.get_error_number();
@@ -196,6 +212,7 @@ std::optional<FileStatus> PosixFileSystem::get_status(const Path& path) {
 }
 
 std::vector<std::string> PosixFileSystem::list_directory(const Path& path) {
+  const BlockingCall call(path);
   const ResolvedPath resolved = resolve_path(options_, "list", path);
   std::vector<std::string> names;
   const int error_number = read_entry_names(resolved.get_directory(), resolved.get_name(),
@@ -208,6 +225,7 @@ std::vector<std::string> PosixFileSystem::list_directory(const Path& path) {
 
 // Other users may write to the new directory only if they may write to its parent.
 bool PosixFileSystem::create_directory(const Path& path) {
+  const BlockingCall call(path);
   const ResolvedPath resolved = resolve_path(options_, "create directory", path);
   const Path parent_name = resolved.is_untrusted() ? "." : std::filesystem::absolute(path).parent_path();
   struct stat parent {};
@@ -245,6 +263,7 @@ void PosixFileSystem::sync_paths(std::span<const Path> files, std::span<const Pa
 }
 
 void PosixFileSystem::rename_path(const Path& from, const Path& to, RenameMode mode) {
+  const BlockingCall call(to);
   const std::string operation = fmt::format("rename {} to", from.string());
   const ResolvedPath source = resolve_path(options_, "rename", from);
   const ResolvedPath destination = resolve_path(options_, operation.c_str(), to);
@@ -254,6 +273,7 @@ void PosixFileSystem::rename_path(const Path& from, const Path& to, RenameMode m
 }
 
 bool PosixFileSystem::create_hard_link(const Path& existing_path, const Path& new_path) {
+  const BlockingCall call(new_path);
   const std::string operation = fmt::format("link {} as", existing_path.string());
   const ResolvedPath source = resolve_path(options_, "link", existing_path);
   const ResolvedPath destination = resolve_path(options_, operation.c_str(), new_path);
@@ -278,6 +298,7 @@ void PosixFileSystem::remove_path(const Path& path) {
 }
 
 std::uint64_t PosixFileSystem::get_available_bytes(const Path& path) {
+  const BlockingCall call(path);
   struct statvfs status {};
   if (statvfs(path.c_str(), &status) != 0) throw_errno("measure the free space of", path);
   return status.f_bavail * status.f_frsize;

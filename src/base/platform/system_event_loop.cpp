@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
 
 namespace obt {
 namespace {
@@ -39,6 +40,10 @@ void SystemEventLoop::submit_work(WorkLane lane, std::function<void()> work, Com
           work();
         } catch (const Error& error) {
           failure = error;
+        } catch (const std::filesystem::filesystem_error& error) {
+          failure = Error(ErrorCode::kIo, "{}", error.what());
+        } catch (const std::system_error& error) {  // As when the system refuses a thread.
+          failure = Error(ErrorCode::kUnavailable, "{}", error.what());
         }
         work = nullptr;  // Releases its captures before the completion runs.
         post_callback([completion = std::move(completion), failure] { completion(failure); });

@@ -13,9 +13,12 @@ constexpr std::chrono::seconds kIdleTimeout{5};
 }  // namespace
 
 void WorkerPool::submit_job(std::function<void()> job) {
-  std::unique_lock lock(mutex_);
-  if (is_stopping_) return;
-  jobs_.push_back(std::move(job));
+  if (!try_submit_job(std::move(job))) job();  // NOLINT(bugprone-use-after-move)
+}
+
+bool WorkerPool::try_submit_job(std::function<void()>&& job) {
+  const std::scoped_lock lock(mutex_);
+  if (is_stopping_) return true;
   if (!idle_workers_.empty()) {
     idle_workers_.back()->notify_one();
     idle_workers_.pop_back();
@@ -24,12 +27,11 @@ void WorkerPool::submit_job(std::function<void()> job) {
       std::thread([this] { run_worker(); }).detach();
       ++thread_count_;
     } catch (const std::system_error&) {
-      if (thread_count_ > 0) return;
-      const std::deque<std::function<void()>> jobs = std::exchange(jobs_, {});
-      lock.unlock();
-      for (const std::function<void()>& queued_job : jobs) queued_job();
+      if (thread_count_ == 0) return false;
     }
   }
+  jobs_.push_back(std::move(job));
+  return true;
 }
 
 void WorkerPool::run_jobs(std::size_t job_count, std::size_t concurrency,

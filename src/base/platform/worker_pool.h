@@ -19,6 +19,7 @@ class WorkerPool {
   // Thread-safe. Jobs start in the order of submission. If the pool has no thread and the system refuses one,
   // the job runs within this call.
   void submit_job(std::function<void()> job);
+  bool try_submit_job(std::function<void()>&& job);  // In that case it returns false, and leaves `job`.
   // Calls run_job(index) for each index below job_count, on this thread and on the workers that become free,
   // at most `concurrency` at once. A thread takes no job after an exception, which is rethrown once none is
   // running.

@@ -72,8 +72,33 @@ void write_into_new_inode(FileSystem& file_system, const Path& path, nlohmann::j
 
 bool ApiToken::covers_stream(std::string_view stream) const { return covers_name(stream_prefixes, stream); }
 
-TokenStore::TokenStore(FileSystem& file_system, Path path, const LegacyFileCheck& is_legacy_file_valid)
-    : file_system_(file_system), path_(std::move(path)) {
+TokenStore::TokenStore(FileSystem& file_system, Path path, LegacyFileCheck is_legacy_file_valid)
+    : file_system_(file_system),
+      path_(std::move(path)),
+      is_legacy_file_valid_(std::move(is_legacy_file_valid)) {
+  try {
+    load_tokens();
+  } catch (const Error& error) {
+    spdlog::warn("named tokens are refused until their file can be read: {}", error.what());
+  }
+}
+
+void TokenStore::load_tokens() {
+  const std::scoped_lock lock(change_mutex_);
+  if (is_loaded_) return;
+  read_token_file();
+  if (pending_restore_id_) apply_restore(*pending_restore_id_);
+  is_loaded_ = true;
+}
+
+void TokenStore::check_tokens_are_loaded() const {
+  if (!is_loaded_)
+    throw Error(ErrorCode::kUnavailable, "the node has not been able to read {}", path_.string());
+}
+
+// No other thread reads tokens_ before is_loaded_ is set.
+void TokenStore::read_token_file() {
+  tokens_.clear();
   if (!file_system_.get_status(path_)) return;
   try {
     const Bytes content = read_mirrored_file(file_system_, path_);
@@ -86,13 +111,15 @@ TokenStore::TokenStore(FileSystem& file_system, Path path, const LegacyFileCheck
     }
     const bool is_legacy_file = !document.contains("inode");
     if (is_legacy_file ? file_system_.get_status(get_upgrade_marker_path(path_)) ||
-                             !is_legacy_file_valid(path_, as_text(content))
+                             !is_legacy_file_valid_(path_, as_text(content))
                        : document.at("inode") != read_inode_identity(path_)) {
       revoke_loaded_tokens("copied_file");
     } else if (is_legacy_file) {
       try_save_tokens();
     }
   } catch (const std::exception& error) {
+    if (const auto* known = dynamic_cast<const Error*>(&error); known && known->get_code() == ErrorCode::kIo)
+      throw;
     tokens_.clear();
     spdlog::error("{} is damaged, so create the named tokens again: {}", path_.string(), error.what());
   }
@@ -100,6 +127,7 @@ TokenStore::TokenStore(FileSystem& file_system, Path path, const LegacyFileCheck
 
 std::string TokenStore::create_token(const ApiToken& token, const std::string& creator_name) {
   validate_token_name(token.name);
+  check_tokens_are_loaded();
   const std::scoped_lock lock(change_mutex_);
   TokensByHash tokens = copy_tokens();
   if (creator_name != kNodeTokenName && std::ranges::count(tokens, creator_name, get_token_name) == 0)
@@ -121,6 +149,11 @@ std::string TokenStore::create_token(const ApiToken& token, const std::string& c
 
 void TokenStore::revoke_restored_tokens(const std::string& restore_id) {
   const std::scoped_lock lock(change_mutex_);
+  pending_restore_id_ = restore_id;
+  if (is_loaded_) apply_restore(restore_id);
+}
+
+void TokenStore::apply_restore(const std::string& restore_id) {
   if (std::exchange(restore_id_, restore_id) != restore_id) revoke_loaded_tokens("old_disk");
 }
 
@@ -146,6 +179,7 @@ void TokenStore::try_save_tokens() {
 
 ApiToken TokenStore::revoke_token(const std::string& name) {
   validate_token_name(name);
+  check_tokens_are_loaded();
   const std::scoped_lock lock(change_mutex_);
   TokensByHash tokens = copy_tokens();
   const auto entry = std::ranges::find(tokens, name, get_token_name);
@@ -157,6 +191,7 @@ ApiToken TokenStore::revoke_token(const std::string& name) {
 }
 
 std::vector<ApiToken> TokenStore::list_tokens() const {
+  check_tokens_are_loaded();
   std::vector<ApiToken> tokens;
   for (auto& [hash, token] : copy_tokens()) tokens.push_back(std::move(token));
   std::ranges::sort(tokens, {}, &ApiToken::name);
@@ -164,6 +199,7 @@ std::vector<ApiToken> TokenStore::list_tokens() const {
 }
 
 std::optional<ApiToken> TokenStore::find_token(std::string_view secret) const {
+  check_tokens_are_loaded();
   const std::string hash = hash_secret(secret);
   const std::scoped_lock lock(mutex_);
   return tokens_.contains(hash) ? std::optional(tokens_.at(hash)) : std::nullopt;

@@ -1,6 +1,7 @@
 // A node's named API tokens.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -37,7 +38,11 @@ class TokenStore {
   using LegacyFileCheck = std::function<bool(const Path& path, std::string_view content)>;
 
   // A damaged or copied file is logged, and grants no access.
-  TokenStore(FileSystem& file_system, Path path, const LegacyFileCheck& is_legacy_file_valid);
+  TokenStore(FileSystem& file_system, Path path, LegacyFileCheck is_legacy_file_valid);
+
+  // While the file is unavailable, it is not replaced, and the methods that need it throw kUnavailable.
+  bool is_loaded() const { return is_loaded_; }
+  void load_tokens();  // Repeats the constructor's read if that has failed.
 
   // Returns the secret. Throws kAlreadyExists, or kUnauthorized if the creator's token has been revoked.
   std::string create_token(const ApiToken& token, const std::string& creator_name = kNodeTokenName);
@@ -53,6 +58,9 @@ class TokenStore {
  private:
   using TokensByHash = std::map<std::string, ApiToken>;
 
+  void read_token_file();
+  void check_tokens_are_loaded() const;
+  void apply_restore(const std::string& restore_id);
   TokensByHash copy_tokens() const;
   void revoke_loaded_tokens(std::string_view cause);
   void save_tokens(TokensByHash tokens);
@@ -60,11 +68,14 @@ class TokenStore {
 
   FileSystem& file_system_;
   const Path path_;
+  const LegacyFileCheck is_legacy_file_valid_;
+  std::atomic<bool> is_loaded_ = false;
   std::mutex change_mutex_;   // Orders the changes, and is held during their I/O.
   mutable std::mutex mutex_;  // Guards tokens_.
   TokensByHash tokens_;
   // change_mutex_ guards these.
   std::string restore_id_;
+  std::optional<std::string> pending_restore_id_;  // For load_tokens().
   std::set<std::string> fresh_names_{kNodeTokenName};
 };
 

@@ -1,10 +1,8 @@
 #include "format/content/chunk_pipeline.h"
 
-#include <asio/packaged_task.hpp>
-#include <asio/post.hpp>
-#include <asio/thread_pool.hpp>
 #include <ranges>
 
+#include "base/platform/pool_future.h"
 #include "format/content/containers/input_stream.h"
 
 namespace obt {
@@ -22,10 +20,10 @@ std::size_t select_default_chunk_bytes(std::uint64_t offset) {
 }
 
 struct ChunkPipeline::Workers {
-  explicit Workers(int writer_count) : writers(writer_count) {}
+  explicit Workers(int writer_count) : writers("obt-chunk", writer_count) {}
 
-  asio::thread_pool hasher{1};
-  asio::thread_pool writers;  // Destroyed first, because its tasks wait for the hasher's.
+  WorkerPool hasher{"obt-hash", 1};
+  WorkerPool writers;  // Destroyed first, because its tasks wait for the hasher's.
 };
 
 ChunkPipeline::ChunkPipeline(ChunkSteps steps)
@@ -98,14 +96,13 @@ void ChunkPipeline::submit_chunk(bool is_last) {
     return write_chunk(*chunk);
   }
   if (!workers_) workers_ = std::make_unique<Workers>(steps_.writer_count);
-  std::future<void> hashing =
-      asio::post(workers_->hasher, std::packaged_task<void()>([this, chunk] { hash_chunk(*chunk); }));
-  std::packaged_task<void()> write_task([this, chunk, hashing = std::move(hashing)]() mutable {
+  std::future<void> hashing = submit_future_job(workers_->hasher, [this, chunk] { hash_chunk(*chunk); });
+  auto write_job = [this, chunk, hashing = std::move(hashing)]() mutable {
     hashing.get();
     write_chunk(std::exchange(*chunk, {}));  // The future would keep the buffer allocated.
-  });
+  };
   pending_bytes_ += size_bytes;
-  pending_chunks_.push_back({size_bytes, asio::post(workers_->writers, std::move(write_task))});
+  pending_chunks_.push_back({size_bytes, submit_future_job(workers_->writers, std::move(write_job))});
   while (pending_bytes_ > kPendingChunkBytes && std::ssize(pending_chunks_) > steps_.writer_count + 1)
     wait_for_oldest_chunk();
 }

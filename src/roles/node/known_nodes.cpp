@@ -18,6 +18,8 @@ KnownNodes::KnownNodes(FileSystem& file_system, const ClusterConfig& cluster, co
       stored_ = decode_record<Record>(path_, read_whole_file(file_system, path_));
   } catch (const Error& error) {
     spdlog::warn("ignoring {}: {}", path_.string(), error.what());
+    if (error.get_code() != ErrorCode::kMalformedData)
+      path_.clear();  // It may be intact, so it is not replaced.
   }
   removed_nodes_ = stored_.nodes;
   // Only a replaced id gets an entry. Any other may return by a reload, which cannot rename a node.

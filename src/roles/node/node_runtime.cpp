@@ -157,6 +157,21 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
   loop_.watch_descriptor(signals_.get_descriptor(), [this] { handle_signal(); });
   link_threads_.start_threads();
   if (archive_) poll_archive_id();
+  start_disk_monitoring();
+}
+
+void NodeRuntime::start_disk_monitoring() {
+  std::vector directories{self_.data_directory};
+  if (archive_) directories.emplace_back(cluster_.archive.store);
+  stall_monitor_.emplace(loop_, engine_->get_problems(), std::move(directories));
+  if (tokens_.is_loaded()) return;
+  token_loading_.emplace(
+      loop_, engine_->get_problems(),
+      RetryOptions{.subject = "api_tokens",
+                   .action = "load the named tokens",
+                   .remedy = "Make that file readable. The node's own token works meanwhile."},
+      [this] { return JobAttempt{[this] { tokens_.load_tokens(); }}; });
+  token_loading_->schedule_attempt();
 }
 
 KeySet NodeRuntime::resolve_initial_members() {

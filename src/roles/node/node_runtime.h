@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "base/core/retried_job.h"
 #include "base/platform/posix_file_system.h"
 #include "base/platform/signal_descriptor.h"
 #include "base/platform/system_event_loop.h"
@@ -14,6 +15,7 @@
 #include "migration/legacy_tokens.h"
 #include "roles/node/engine.h"
 #include "roles/node/fleet/membership.h"
+#include "roles/node/stall_monitor.h"
 #include "roles/node/system_link_threads.h"
 #include "roles/node/trace_file.h"
 #include "transport/routing/push_advice.h"
@@ -92,6 +94,7 @@ class NodeRuntime {
   std::vector<std::string> apply_membership();
   void poll_archive_id();
   void handle_signal();
+  void start_disk_monitoring();
   void load_clock_offset();
   void reload_configuration();
   void apply_configuration(ClusterConfig cluster, ApiCredentials credentials);
@@ -116,6 +119,8 @@ class NodeRuntime {
   SystemLinkThreads link_threads_;
   std::unique_ptr<Archive> archive_;
   std::unique_ptr<Engine> engine_;
+  std::optional<StallMonitor> stall_monitor_;
+  std::optional<RetriedJob> token_loading_;
   WallTime start_time_;
 };
 

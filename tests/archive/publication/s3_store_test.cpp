@@ -22,7 +22,7 @@ TEST_P(S3StoreTest, NamesTheCauseOfAnUnusableConfiguration) {
   EXPECT_THAT(open_store, throws_error(ErrorCode::kInvalidArgument, "the prefix of store"));
   config = server->get_config();
   setenv("AWS_SECRET_ACCESS_KEY", "mistyped", 1);
-  EXPECT_THAT(open_store, throws_error(ErrorCode::kIo, "SignatureDoesNotMatch"));
+  EXPECT_THAT(open_store, throws_error(ErrorCode::kUnavailable, "SignatureDoesNotMatch"));
   unsetenv("AWS_SECRET_ACCESS_KEY");
   EXPECT_THAT(open_store, throws_error(ErrorCode::kInvalidArgument, "AWS_SECRET_ACCESS_KEY"));
 }

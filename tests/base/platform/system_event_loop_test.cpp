@@ -22,6 +22,19 @@ TEST(SystemEventLoopTest, RunsTimersByTimeThenByOrderOfScheduling) {
   EXPECT_GE(loop.get_time(), end);
 }
 
+TEST(SystemEventLoopTest, DeliversASystemErrorOfAWorkerAsUnavailability) {
+  SystemEventLoop loop;
+  std::optional<ErrorCode> code;
+  loop.submit_work(
+      WorkLane::kRequest, [] { throw std::system_error(EAGAIN, std::generic_category()); },
+      [&](const std::optional<Error>& error) {
+        code = error->get_code();
+        loop.request_stop();
+      });
+  loop.run_until_stopped();
+  EXPECT_EQ(code, ErrorCode::kUnavailable);
+}
+
 TEST(SystemEventLoopTest, DeliversAWorkersErrorDespiteATimerThatIsAlwaysDue) {
   SystemEventLoop loop;
   std::function<void()> reschedule = [&] { loop.schedule_callback({}, reschedule); };

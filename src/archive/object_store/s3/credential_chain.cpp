@@ -17,8 +17,9 @@ Credentials get_environment_keys() {
 }
 
 // Ceph and MinIO serve STS at their S3 endpoints, and must not have their users' tokens sent to Amazon.
-RoleRequest create_role_request(const std::string& store_endpoint, AwsProfile profile) {
-  RoleRequest request{store_endpoint, find_aws_region(store_endpoint), {{"RoleSessionName", "obt"}}};
+RoleRequest create_role_request(const std::string& store_endpoint, const std::string& region,
+                                AwsProfile profile) {
+  RoleRequest request{store_endpoint, region, {{"RoleSessionName", "obt"}}};
   if (is_amazon_endpoint(store_endpoint)) {
     request.sts_endpoint = fmt::format("https://sts.{}.amazonaws.com{}", request.region,
                                        request.region.starts_with("cn-") ? ".cn" : "");
@@ -63,6 +64,7 @@ std::optional<IssuedCredentials> load_own_credentials(const std::string& profile
 
 // visited_names are the profiles whose source_profile settings have led to this one.
 std::optional<IssuedCredentials> load_profile_credentials(const std::string& store_endpoint,
+                                                          const std::string& region,
                                                           const std::string& profile_name,
                                                           std::set<std::string> visited_names = {}) {
   if (!visited_names.insert(profile_name).second)
@@ -72,14 +74,15 @@ std::optional<IssuedCredentials> load_profile_credentials(const std::string& sto
   if (!profile["mfa_serial"].empty())
     throw Error(ErrorCode::kInvalidArgument,
                 "role_arn of profile {} needs an MFA code, which no node can enter", profile_name);
-  const RoleRequest request = create_role_request(store_endpoint, profile);
+  const RoleRequest request = create_role_request(store_endpoint, region, profile);
   if (!profile["web_identity_token_file"].empty())
     return assume_role_with_web_identity(request, profile["web_identity_token_file"]);
   const std::string source_name =
       profile["source_profile"].empty() ? profile_name : profile["source_profile"];
   const std::optional<IssuedCredentials> source =
-      source_name == profile_name ? load_own_credentials(profile_name, profile)
-                                  : load_profile_credentials(store_endpoint, source_name, visited_names);
+      source_name == profile_name
+          ? load_own_credentials(profile_name, profile)
+          : load_profile_credentials(store_endpoint, region, source_name, visited_names);
   if (source) return assume_role(request, source->credentials);
   throw Error(
       ErrorCode::kInvalidArgument,
@@ -104,8 +107,9 @@ bool does_profile_override_environment() {
 }  // namespace
 
 IssuedCredentials load_aws_credentials(const std::string& store_endpoint, const std::string& profile_name) {
+  const std::string region = find_aws_region(store_endpoint, profile_name);
   if (!profile_name.empty()) {
-    if (const auto issued = load_profile_credentials(store_endpoint, profile_name)) return *issued;
+    if (const auto issued = load_profile_credentials(store_endpoint, region, profile_name)) return *issued;
     throw Error(ErrorCode::kInvalidArgument,
                 "profile {}, which the cluster file names, has no credentials in {}", profile_name,
                 get_aws_credentials_path());
@@ -113,14 +117,15 @@ IssuedCredentials load_aws_credentials(const std::string& store_endpoint, const 
   if (const Credentials keys = get_environment_keys();
       keys.is_complete() && !does_profile_override_environment())
     return {keys, kEnvironmentRefreshDelay, kEnvironmentRefreshDelay};
-  if (const auto issued = load_profile_credentials(store_endpoint, get_aws_profile_name())) return *issued;
+  if (const auto issued = load_profile_credentials(store_endpoint, region, get_aws_profile_name()))
+    return *issued;
   if (const std::string role_arn = get_environment_variable("AWS_ROLE_ARN"); !role_arn.empty()) {
     const std::string token_path = get_environment_variable("AWS_WEB_IDENTITY_TOKEN_FILE");
     if (token_path.empty())
       throw Error(ErrorCode::kInvalidArgument, "AWS_ROLE_ARN needs AWS_WEB_IDENTITY_TOKEN_FILE");
     const AwsProfile role{{"role_arn", role_arn},
                           {"role_session_name", get_environment_variable("AWS_ROLE_SESSION_NAME")}};
-    return assume_role_with_web_identity(create_role_request(store_endpoint, role), token_path);
+    return assume_role_with_web_identity(create_role_request(store_endpoint, region, role), token_path);
   }
   // A mistyped profile, or half a key pair, must not select the machine's identity.
   const bool has_incomplete_settings =

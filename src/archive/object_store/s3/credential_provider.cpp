@@ -14,9 +14,23 @@ constexpr Duration kMinimumFailedRefreshDelay = 1s;
 }  // namespace
 
 CredentialProvider::CredentialProvider(std::string store_endpoint, std::string profile_name)
-    : store_endpoint_(std::move(store_endpoint)),
-      profile_name_(std::move(profile_name)),
-      state_(load_state()) {}
+    : store_endpoint_(std::move(store_endpoint)), profile_name_(std::move(profile_name)) {
+  try {
+    state_ = load_state();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kUnavailable) throw;
+    record_failure(state_, error);
+  }
+}
+
+void CredentialProvider::record_failure(State& state, const Error& error) {
+  if (state.refresh_error != error.what())
+    spdlog::warn("event=credential_refresh_failed error=\"{}\"", error.what());
+  state.refresh_error = error.what();
+  state.refresh_time = std::chrono::steady_clock::now() +
+                       (state.credentials.is_complete() ? kFailedRefreshDelay : kMinimumFailedRefreshDelay);
+  state.minimum_refresh_delay = kMinimumFailedRefreshDelay;
+}
 
 CredentialProvider::State CredentialProvider::load_state() const {
   const IssuedCredentials issued = load_aws_credentials(store_endpoint_, profile_name_);
@@ -34,11 +48,7 @@ void CredentialProvider::refresh_state() {
   try {
     state = load_state();
   } catch (const Error& error) {
-    if (state.refresh_error != error.what())
-      spdlog::warn("event=credential_refresh_failed error=\"{}\"", error.what());
-    state.refresh_error = error.what();
-    state.refresh_time = std::chrono::steady_clock::now() + kFailedRefreshDelay;
-    state.minimum_refresh_delay = kMinimumFailedRefreshDelay;
+    record_failure(state, error);
   }
   const std::scoped_lock lock(state_mutex_);
   state_ = std::move(state);
@@ -48,7 +58,9 @@ Credentials CredentialProvider::get_credentials() {
   if (const std::unique_lock lock(refresh_mutex_, std::try_to_lock);
       lock && std::chrono::steady_clock::now() >= get_state().refresh_time)
     refresh_state();
-  return get_state().credentials;
+  const State state = get_state();
+  if (!state.credentials.is_complete()) throw Error(ErrorCode::kUnavailable, "{}", state.refresh_error);
+  return state.credentials;
 }
 
 bool CredentialProvider::replace_rejected_credentials(const Credentials& rejected_credentials) {

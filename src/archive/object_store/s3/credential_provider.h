@@ -4,16 +4,18 @@
 #include <mutex>
 
 #include "archive/object_store/s3/credential_sources.h"
+#include "base/core/error.h"
 
 namespace obt {
 
 // Thread-safe. If a refresh fails, the previous credentials stay in use and the server judges them.
 class CredentialProvider {
  public:
-  // Throws kInvalidArgument if no source has credentials.
+  // Throws kInvalidArgument if the settings name no source of credentials.
   CredentialProvider(std::string store_endpoint, std::string profile_name);
 
-  Credentials get_credentials();  // Blocks only the thread that performs a due refresh.
+  // Blocks only the thread that performs a due refresh. Throws kUnavailable until the source has issued any.
+  Credentials get_credentials();
   // Returns whether get_credentials() now returns other credentials than those that the server rejected.
   bool replace_rejected_credentials(const Credentials& rejected_credentials);
   std::string get_refresh_error();  // Empty if the last refresh succeeded.
@@ -26,6 +28,7 @@ class CredentialProvider {
     std::string refresh_error;
   };
 
+  static void record_failure(State& state, const Error& error);
   State load_state() const;
   State get_state();
   void refresh_state();

@@ -81,7 +81,8 @@ std::string call_service(CredentialService service, const std::string& source_na
     if ((is_throttled || response.status == 0 || response.status >= 500) &&
         retries.wait_for_retry(is_throttled))
       continue;
-    throw Error(ErrorCode::kInvalidArgument, "{} failed at {}: {}", source_name, request.url,
+    // A refusal may end without a restart too, as when an expired token file is renewed.
+    throw Error(ErrorCode::kUnavailable, "{} failed at {}: {}", source_name, request.url,
                 response.status == 0
                     ? response.network_error
                     : fmt::format("HTTP {} {} {}", response.status, code, error.child_value("Message")));
@@ -123,7 +124,7 @@ IssuedCredentials run_credential_process(const std::string& command, const std::
   const int status = pclose(pipe);
   const std::string source_name = "credential_process of profile " + profile_name;
   if (status == 0) return parse_json_credentials(source_name, output);
-  throw Error(ErrorCode::kInvalidArgument, "{} {}", source_name,
+  throw Error(ErrorCode::kUnavailable, "{} {}", source_name,
               WEXITSTATUS(status) == kTimeoutExitStatus
                   ? fmt::format("exceeded its timeout of {} s", kProcessTimeoutSeconds)
                   : fmt::format("exited with status {}", WEXITSTATUS(status)));

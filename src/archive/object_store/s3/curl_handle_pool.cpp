@@ -4,11 +4,16 @@
 
 #include <functional>
 
+#include "base/core/error.h"
+
 namespace obt {
 
-CurlHandlePool::CurlHandlePool(Duration idle_timeout)
+CurlHandlePool::CurlHandlePool(Duration idle_timeout) try
     : idle_timeout_(idle_timeout),
-      expiry_thread_(std::bind_front(&CurlHandlePool::close_expired_handles, this)) {}
+      expiry_thread_(std::bind_front(&CurlHandlePool::close_expired_handles, this)) {
+} catch (const std::system_error& error) {
+  throw Error(ErrorCode::kUnavailable, "cannot start a thread: {}", error.what());
+}
 
 CurlHandle CurlHandlePool::acquire_handle() {
   const std::scoped_lock lock(mutex_);

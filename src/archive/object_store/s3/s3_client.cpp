@@ -4,6 +4,7 @@
 #include <openssl/evp.h>
 #include <sodium/utils.h>
 
+#include <algorithm>
 #include <pugixml.hpp>
 
 #include "archive/object_store/s3/aws_settings.h"
@@ -96,6 +97,16 @@ bool may_reject_credentials(const S3Response& response) {
   return response.status == 400 || response.status == 401 || response.status == 403;
 }
 
+// Such an answer says nothing about the object, and ends once the credentials or the clock are renewed. The
+// response to HEAD has no error code.
+bool has_rejected_credentials(const S3Response& response) {
+  constexpr std::array<std::string_view, 7> kCodes{
+      "ExpiredToken",       "InvalidToken",          "InvalidTokenId",      "TokenRefreshRequired",
+      "InvalidAccessKeyId", "SignatureDoesNotMatch", "RequestTimeTooSkewed"};
+  return std::ranges::count(kCodes, response.error_code) > 0 ||
+         (response.status == 400 && response.request_line.starts_with("HEAD "));
+}
+
 std::string_view get_required_permission(const S3Request& request, const S3Response& response) {
   const bool is_read = request.method == "GET" || request.method == "HEAD";
   if (to_lower_case(response.error_code).starts_with("kms") ||
@@ -119,7 +130,9 @@ bool S3Response::is_transient() const {
 
 void S3Response::check_success() const {
   if (error_code.empty()) return;
-  ErrorCode code = is_transient() || status == kConflict ? ErrorCode::kUnavailable : ErrorCode::kIo;
+  ErrorCode code = is_transient() || status == kConflict || has_rejected_credentials(*this)
+                       ? ErrorCode::kUnavailable
+                       : ErrorCode::kIo;
   if (is_missing()) code = ErrorCode::kNotFound;
   if (is_storage_exhausted(*this)) code = ErrorCode::kStorageExhausted;
   throw Error(code, "{} failed: {}: {}", request_line, error_code, error_message);

@@ -12,6 +12,7 @@ namespace {
 constexpr const char* kReplacementsKey = "replacements";
 constexpr int kMaximumConflictCount = 200;  // Each conflict means that another writer has succeeded.
 constexpr int kMaximumEtagRejectionCount = 8;
+constexpr int kMaximumRecordReadCount = 4;
 
 // Holds a record's new value while the record itself is deleted and created again.
 struct Replacement {
@@ -116,12 +117,21 @@ S3Response S3Records::put_object(const std::string& key, ByteView bytes, const s
                                .body = bytes});
 }
 
+// Only two equal responses show that a record is damaged in the store, and not on its way.
 std::optional<Bytes> S3Records::get_object(const std::string& key) {
-  const S3Response response = client_.send_request({"GET", key});
-  if (response.is_missing()) return std::nullopt;
-  response.check_success();
-  if (!is_intact_record(key, as_bytes(response.body))) confirm_object_size(key, response.body.size());
-  return Bytes(response.body.begin(), response.body.end());
+  std::optional<std::string> damaged_body;
+  for (int read_count = 0; read_count < kMaximumRecordReadCount; ++read_count) {
+    const S3Response response = client_.send_request({"GET", key});
+    if (response.is_missing()) return std::nullopt;
+    response.check_success();
+    if (!is_intact_record(key, as_bytes(response.body))) {
+      if (std::exchange(damaged_body, response.body) != response.body) continue;
+      confirm_object_size(key, response.body.size());
+    }
+    return Bytes(response.body.begin(), response.body.end());
+  }
+  throw Error(ErrorCode::kUnavailable, "{} responses for {} differ, and each fails its checksum",
+              kMaximumRecordReadCount, client_.format_location(key));
 }
 
 void S3Records::confirm_object_size(const std::string& key, std::uint64_t size_bytes, bool is_upper_bound) {

@@ -3,6 +3,8 @@
 // an upload, and MinIO answers it only for an exact key.
 #include "archive/object_store/s3/s3_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <deque>
 #include <future>
 #include <ranges>
@@ -30,6 +32,7 @@ constexpr std::uint64_t kMaximumObjectBytes = INT64_MAX;
 constexpr std::size_t kMaximumConcurrentCopies = 128;
 constexpr std::uint64_t kMaximumCopiedPartBytes = 512 * kMebibyte;
 constexpr int kMaximumCopyAttemptCount = 3;
+constexpr Duration kStuckUploadTimeout = 10s;
 constexpr long kPartialContent = 206;
 constexpr long kRangeNotSatisfiable = 416;
 constexpr std::uint64_t kSmallestServicePartBytes = 5 * kMebibyte;
@@ -143,9 +146,11 @@ class S3Store final : public ObjectStore {
   bool expose_object(const StagedObject& object, StagingOrigin origin) override {
     const auto receipt = decode_value<UploadReceipt>(object.receipt);
     const S3Response response = complete_upload(client_, receipt);
+    if (is_upload_stuck(object.descriptor, response)) return give_up_upload(object, receipt, response);
     if (!is_completion_rejected(response)) {
       parse_result(response, "CompleteMultipartUploadResult");
       const std::scoped_lock lock(mutex_);
+      completion_failure_times_.erase(object.descriptor.key);
       if (origin == StagingOrigin::kThisProcess) completed_staging_names_.insert(object.staging_name);
       return true;
     }
@@ -271,6 +276,40 @@ class S3Store final : public ObjectStore {
     return needs_equal_parts_.emplace(are_parts_rejected(response));
   }
 
+  // Whether the server has failed the completions of this key for a while, although it answers other requests
+  // for the key. MinIO without parity does that after a client was killed during a completion.
+  bool is_upload_stuck(const ObjectDescriptor& descriptor, const S3Response& completion) {
+    if (completion.status == 0 || !completion.is_transient() || completion.error_code == "SlowDown" ||
+        is_completion_rejected(completion))
+      return false;
+    std::unique_lock lock(mutex_);
+    // If the comparison throws, the whole store is failing, and the time starts again.
+    const auto earlier_failure = completion_failure_times_.extract(descriptor.key);
+    lock.unlock();
+    compare_object(descriptor);
+    const MonotonicTime now = std::chrono::steady_clock::now();
+    const MonotonicTime first_time = earlier_failure ? earlier_failure.mapped() : now;
+    lock.lock();
+    completion_failure_times_[descriptor.key] = first_time;
+    return now - first_time >= kStuckUploadTimeout;
+  }
+
+  // The batch then ends without this stream. If the abort fails too, the staging record stays, and the
+  // cleaner repeats it. Until then only a paused gateway can complete the upload: with the verified bytes,
+  // after its predecessors, and under the sequence number that the next batch gives this transfer again.
+  bool give_up_upload(const StagedObject& object, const UploadReceipt& receipt,
+                      const S3Response& completion) {
+    try {
+      abort_upload(client_, receipt.upload);
+    } catch (const Error& error) {
+      spdlog::warn("event=upload_not_aborted key={} error=\"{}\"", object.descriptor.key, error.what());
+    }
+    if (compare_object(object.descriptor) == Comparison::kEqual) return true;
+    const std::scoped_lock lock(mutex_);
+    part_rejections_[object.descriptor.key] = completion;
+    return false;
+  }
+
   // expose_object() returns no cause. So the next staging of that key fails with it, and a problem names it.
   void report_part_rejection(const std::string& key) {
     const std::scoped_lock lock(mutex_);
@@ -347,8 +386,9 @@ class S3Store final : public ObjectStore {
   std::mutex mutex_;
   std::set<std::string> completed_staging_names_;  // Until they are discarded. They have no upload to abort.
   std::set<std::string> occupied_keys_;  // They had other content when an upload was to be completed.
-  std::map<std::string, UploadReceipt> denied_receipts_;  // By key.
-  std::map<std::string, S3Response> part_rejections_;     // By key.
+  std::map<std::string, UploadReceipt> denied_receipts_;           // By key.
+  std::map<std::string, S3Response> part_rejections_;              // By key.
+  std::map<std::string, MonotonicTime> completion_failure_times_;  // By key. Of the first in a series.
   std::mutex part_probe_mutex_;
   const std::string part_probe_name_ = create_staging_name();
   std::optional<bool> needs_equal_parts_;

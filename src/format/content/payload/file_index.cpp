@@ -31,7 +31,8 @@ class RangeSource {
   void start_reads() {
     for (; offset_ < size_bytes_ && reads_.size() <= read_ahead_count_; offset_ += kBulkChunkBytes) {
       reads_.push_back(std::async(
-          read_ahead_count_ > 0 ? std::launch::async : std::launch::deferred, [this, offset = offset_] {
+          read_ahead_count_ > 0 ? std::launch::async | std::launch::deferred : std::launch::deferred,
+          [this, offset = offset_] {
             Buffer chunk = Buffer::allocate_aligned(std::min(kBulkChunkBytes, size_bytes_ - offset));
             read_range_(offset, chunk.get_view());
             return chunk;

@@ -2,12 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <asio/packaged_task.hpp>
-#include <asio/post.hpp>
-#include <asio/thread_pool.hpp>
-
 #include "base/core/parallel_jobs.h"
 #include "base/core/rounding.h"
+#include "base/platform/pool_future.h"
 #include "format/content/payload/block_codec.h"
 #include "format/content/payload/byte_codecs.h"
 #include "format/content/payload/part_index_builder.h"
@@ -107,8 +104,8 @@ class PayloadEncoder {
   void end_verbatim_prefix() {
     hasher_.emplace(payload_bytes_ == 0 ? Sha256Hasher() : sink_.copy_hasher(), payload_bytes_);
     if (options_.thread_count == 0 || reader_.is_at_end()) return;
-    hashing_pool_.emplace(1);
-    encoding_pool_.emplace(options_.thread_count);
+    hashing_pool_.emplace("obt-hash", 1);
+    encoding_pool_.emplace("obt-encode", options_.thread_count);
   }
 
   bool proves_checkpoint(const InputBlock& block) {
@@ -144,9 +141,9 @@ class PayloadEncoder {
   }
 
   template <typename Job, typename Result = std::invoke_result_t<Job>>
-  static std::future<Result> start_job(std::optional<asio::thread_pool>& pool, Job job) {
+  static std::future<Result> start_job(std::optional<WorkerPool>& pool, Job job) {
     if (!pool) return std::async(std::launch::deferred, std::move(job));
-    return asio::post(*pool, std::packaged_task<Result()>(std::move(job)));
+    return submit_future_job(*pool, std::move(job));
   }
 
   void submit_block(const InputBlock& block) {
@@ -292,8 +289,8 @@ class PayloadEncoder {
   std::deque<PendingBlock> pending_blocks_;
   std::size_t pending_bytes_ = 0;
   // Last, because their destructors wait for the running jobs.
-  std::optional<asio::thread_pool> hashing_pool_;
-  std::optional<asio::thread_pool> encoding_pool_;
+  std::optional<WorkerPool> hashing_pool_;
+  std::optional<WorkerPool> encoding_pool_;
 };
 
 }  // namespace

@@ -53,9 +53,9 @@ EncodedFile encode_unwrapped_file(const ByteSource& source, const ByteSink& sink
       BaseBlocks bases = options.base != nullptr ? options.base->select_blocks(block) : BaseBlocks();
       file.uses_base |= !bases.empty();
       pending_blocks.push_back(
-          {std::move(states),
-           std::async(options.thread_count > 0 ? std::launch::async : std::launch::deferred,
-                      encode_scanned_block, std::move(block), std::move(bases))});
+          {std::move(states), std::async(options.thread_count > 0 ? std::launch::async | std::launch::deferred
+                                                                  : std::launch::deferred,
+                                         encode_scanned_block, std::move(block), std::move(bases))});
       continue;
     }
     const EncodedBlock block = pending_blocks.front().encoding.get();

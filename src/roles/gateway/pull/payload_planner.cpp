@@ -11,6 +11,9 @@ constexpr std::uint64_t kMinimumSavedBytes = 4 * kKibibyte;
 constexpr std::size_t kSearchedFileCount = 16;  // Of each stream, for a checkpoint.
 // After that the file is sent as it is stored, which needs no write to the store.
 constexpr std::uint32_t kMaximumEncodingFailures = 3;
+// No task starts while the store cannot be read, so an outage fails each task once, however long it lasts.
+// Only a store that is readable and keeps refusing writes reaches this count.
+constexpr std::uint32_t kMaximumEncodingOutageCount = 32;
 constexpr Duration kRepairInterval = 60s;
 
 // The payload without a base is first. A shard has that one already.
@@ -126,7 +129,9 @@ void PayloadPlanner::start_encoding(const CustodyEntry& entry) {
     encoder_.submit_task(task, [this, id = entry.id](const std::optional<Error>& error) {
       const CustodyEntry* encoded_entry = ledger_.find_entry(id);
       if (encoded_entry == nullptr || progress_.get(id).task_count == 0) return;
-      if (error) ++plans_.edit(*encoded_entry).failure_count;
+      if (error && (error->get_code() != ErrorCode::kUnavailable ||
+                    ++progress_.edit(*encoded_entry).outage_count > kMaximumEncodingOutageCount))
+        ++plans_.edit(*encoded_entry).failure_count;
       if (--progress_.edit(*encoded_entry).task_count == 0) handle_encoding_end_(*encoded_entry);
     });
   }

@@ -48,6 +48,7 @@ class PayloadPlanner {
   struct Progress {
     std::size_t task_count = 0;
     std::optional<MonotonicTime> repair_time;  // When the last repair ended.
+    std::uint32_t outage_count = 0;            // Of the tasks that have failed with kUnavailable.
   };
 
   std::optional<HeldBase> find_probable_base(const IssuedTicket& ticket, const std::string& node_name) const;

@@ -94,8 +94,12 @@ void ShardRecompressor::start_jobs() {
       run_recompression_job(store_, job, std::min(thread_count_, count_job_threads(job)),
                             stop_source_.get_token());
     };
-    running_jobs_[job] = {
-        std::async(thread_count_ > 0 ? std::launch::async : std::launch::deferred, run_job)};
+    try {
+      running_jobs_[job] = {
+          std::async(thread_count_ > 0 ? std::launch::async : std::launch::deferred, run_job)};
+    } catch (const std::system_error& error) {
+      return finish_job(job, Error(ErrorCode::kUnavailable, "cannot start a thread: {}", error.what()));
+    }
     poll_timer_.arm_after(kJobPollInterval);
   }
 }

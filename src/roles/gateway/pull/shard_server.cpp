@@ -21,7 +21,6 @@ constexpr Duration kFailureLifetime = 10s;
 // It depends on no plan or clock, so that every gateway describes a payload alike. Another size needs
 // another PayloadCipher key: two segments that end at one offset have one keystream.
 constexpr std::uint32_t kPullSegmentBytes = kMinimumSegmentBytes;
-constexpr Duration kDeviceErrorTime = 5s;  // By then, the outage of a whole store has another error code.
 
 // A reply replaces those with a lower ticket number. For one number, its content is first unknown or
 // provisional, then missing or known.
@@ -316,8 +315,7 @@ void ShardServer::handle_read_result(CustodyEntry& entry, Range range, const std
   }
   if (!error) return;
   spdlog::warn("event=shard_read_failed id={} error={}", to_string(entry.id), error->what());
-  if (!is_shard_lost(*error) && !is_persistent_device_error(entry, range, *error)) return;
-  if (payloads_.repair_payload(entry)) return;
+  if (!is_shard_lost(*error)) return;
   const bool is_shard = entry.find_content()->get_origin().empty();
   const ReadFailure failure{
       {ReasonCode::kDataLost,
@@ -358,13 +356,6 @@ void ShardServer::expire_failures() {
     return is_expired;
   });
   if (!failure_times_.empty()) failure_timer_.arm_after(kFailureLifetime);
-}
-
-bool ShardServer::is_persistent_device_error(const CustodyEntry& entry, Range range, const Error& error) {
-  if (error.get_code() != ErrorCode::kIo) return false;
-  DeviceError& known = device_errors_.edit(entry);
-  if ((IntervalSet(range) & known.range).empty()) known = {range, context_.get_time()};
-  return context_.get_time() - known.first_time >= kDeviceErrorTime;
 }
 
 void ShardServer::schedule_retry(const TransferId& id) {

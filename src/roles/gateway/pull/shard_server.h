@@ -88,10 +88,6 @@ class ShardServer {
     std::optional<Content> content;
     LookupState state = LookupState::kComplete;
   };
-  struct DeviceError {
-    Range range;
-    MonotonicTime first_time;
-  };
 
   std::optional<Content> find_content(const Manifest& request) const;  // Blocks.
 
@@ -99,7 +95,6 @@ class ShardServer {
                   LookupState lookup_state);
   std::shared_ptr<ObjectFragmentReader> find_push_reader(const CustodyEntry& entry);
   void handle_read_result(CustodyEntry& entry, Range range, const std::optional<Error>& error);
-  bool is_persistent_device_error(const CustodyEntry& entry, Range range, const Error& error);
   void schedule_retry(const TransferId& id);
   void finish_retries(CustodyEntry& entry);
   void expire_failures();
@@ -120,7 +115,6 @@ class ShardServer {
   const SummaryTable& summaries_;
   const Handlers handlers_;
   EntryTable<std::shared_ptr<ObjectFragmentReader>> push_readers_{ledger_};
-  EntryTable<DeviceError> device_errors_{ledger_};
   EntryTable<ReadFailure> read_failures_{ledger_};
   RoundRobinSet<TransferId> unavailable_ids_;  // Their objects are missing or unreadable.
   std::set<TransferId> busy_ids_;              // A lookup or a retry is under way.

@@ -1,5 +1,7 @@
 #include "roles/gateway/push/publication_driver.h"
 
+#include <spdlog/spdlog.h>
+
 #include "archive/publication/node_publisher.h"
 #include "archive/status/status_text.h"
 #include "format/manifest/payload_secrets.h"
@@ -231,10 +233,16 @@ void PublicationDriver::abandon_missing_push(const TransferId& id) {
   if (!missing || !is_owner(missing->manifest.orbital_node)) return;
   // Its predecessor may be abandoned too, and then only the catalog has that id.
   if (const std::optional<TransferStatus> push = catalog_.find_status(id); push && push->sequence > 1) {
-    const CatalogPage page = catalog_.list_statuses({.node_name = push->node_name,
-                                                     .direction = Direction::kPush,
-                                                     .stream = push->stream,
-                                                     .sequence = push->sequence - 1});
+    CatalogPage page;
+    try {
+      page = catalog_.list_statuses({.node_name = push->node_name,
+                                     .direction = Direction::kPush,
+                                     .stream = push->stream,
+                                     .sequence = push->sequence - 1});
+    } catch (const Error& error) {
+      spdlog::warn("the abandonment of {} waits for the catalog: {}", to_string(id), error.what());
+      return missing_push_timer_.arm_after(1s);
+    }
     const ChainPosition& position = missing->manifest.order.position;
     for (const TransferStatus& earlier : page.statuses) {
       if (earlier.position.chain == position.chain && earlier.position.index + 1 == position.index)

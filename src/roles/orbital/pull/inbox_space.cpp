@@ -1,5 +1,7 @@
 #include "roles/orbital/pull/inbox_space.h"
 
+#include <spdlog/spdlog.h>
+
 #include "roles/common/pull/base_selection.h"
 
 namespace obt {
@@ -11,6 +13,12 @@ constexpr std::size_t kFilesPerCheck = 1024;
 
 // Pushes keep a quarter of the storage at least, and up to half if they have recently needed that much.
 std::uint64_t compute_pull_limit(std::uint64_t capacity_bytes) { return capacity_bytes - capacity_bytes / 4; }
+
+constexpr Duration kListingRetryDelay = 1s;
+
+std::vector<TransferStatus> list_visible_pulls(const Catalog& catalog) {
+  return catalog.list_statuses({.direction = Direction::kPull, .states = {TransferState::kVisible}}).statuses;
+}
 
 std::int64_t get_day_number(MonotonicTime time) { return time.time_since_epoch() / 24h; }
 
@@ -34,12 +42,29 @@ bool may_take_storage(FileSystem& file_system, const Path& path) {
 
 InboxSpace::InboxSpace(EventLoop& loop, FileSystem& file_system, Ledger& ledger, StorageBudget& storage,
                        const Catalog& catalog)
-    : loop_(loop), file_system_(file_system), ledger_(ledger), storage_(storage) {
-  const CatalogQuery query{.direction = Direction::kPull, .states = {TransferState::kVisible}};
-  for (const TransferStatus& status : catalog.list_statuses(query).statuses)
-    add_file(status.path, status.stream, *status.content);
-  recount_files();
+    : loop_(loop), file_system_(file_system), ledger_(ledger), storage_(storage), catalog_(catalog) {
+  try {
+    add_listed_files(list_visible_pulls(catalog));
+  } catch (const Error& error) {
+    spdlog::warn("the listing of the inbox's files will be repeated: {}", error.what());
+    listing_timer_.arm_after(kListingRetryDelay);
+  }
   ledger_.subscribe(kHoldingEvents, std::bind_front(&InboxSpace::update_usage, this));
+}
+
+// Until it succeeds, only the disk's free space accounts for the files of earlier processes.
+void InboxSpace::repeat_listing() {
+  const auto pulls = std::make_shared<std::vector<TransferStatus>>();
+  loop_.submit_work(
+      WorkLane::kRequest, [this, pulls] { *pulls = list_visible_pulls(catalog_); },
+      [this, pulls](const std::optional<Error>& error) {
+        error ? listing_timer_.arm_after(kListingRetryDelay) : add_listed_files(*pulls);
+      });
+}
+
+void InboxSpace::add_listed_files(const std::vector<TransferStatus>& pulls) {
+  for (const TransferStatus& status : pulls) add_file(status.path, status.stream, *status.content);
+  recount_files();
 }
 
 std::optional<Reason> find_size_refusal(const Content& content, std::uint64_t storage_bytes) {

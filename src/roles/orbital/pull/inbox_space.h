@@ -85,6 +85,8 @@ class InboxSpace {
   std::uint64_t get_stored_bytes() const;  // Of visible files and bases.
   std::uint64_t get_peak_push_bytes() const;
   void set_admitted_bytes(const TransferId& id, std::uint64_t decoding_bytes);
+  void repeat_listing();
+  void add_listed_files(const std::vector<TransferStatus>& pulls);
   void update_usage(const CustodyEntry& entry);
   void check_files_after(const InboxFile& last_checked_file);
   void forget_file(const InboxFile& file);
@@ -93,6 +95,7 @@ class InboxSpace {
   FileSystem& file_system_;
   Ledger& ledger_;
   StorageBudget& storage_;
+  const Catalog& catalog_;
   ByteTotal reservations_;
   ByteTotal decoding_reservations_;  // Disk space in addition to those.
   ByteTotal admitted_decoding_bytes_;
@@ -107,6 +110,7 @@ class InboxSpace {
   std::map<std::int64_t, std::uint64_t> peak_push_bytes_;
   bool is_recounting_ = false;
   MonotonicTime earliest_recount_time_;
+  Timer listing_timer_{loop_, [this] { repeat_listing(); }};
   Timer recount_timer_{loop_, [this] { check_files_after({}); }};
 };
 
