@@ -75,6 +75,19 @@ class ObtFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         names = self._split_path(path)
         return _describe_entry(names, self._get_entry(names, is_listed=False))
 
+    # fsspec's own methods take every error for absence, and a job would then start without its checkpoint.
+    def exists(self, path: str, **options: Any) -> bool:
+        return self._find_type(path) is not None
+
+    def isfile(self, path: str) -> bool:
+        return self._find_type(path) == "file"
+
+    def _find_type(self, path: str) -> str | None:
+        try:
+            return str(self.info(path)["type"])
+        except FileNotFoundError:
+            return None
+
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         names = self._split_path(path)
         entry = self._get_entry(names, is_listed=True)
@@ -109,6 +122,9 @@ class ObtFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
     def _list_files(self, **query: object) -> list[Transfer]:
         try:
             files: list[Transfer] = self._request_json("/v1/files", limit=0, **query)["files"]
+        except FileNotFoundError as error:
+            self._request_json("/v1/files", limit=1, node=query.get("node"))  # It raises for an unknown node.
+            raise ObtError(str(error)) from None  # The newest file of a stream is lost or ambiguous.
         except ApiError as error:
             if error.status != http.HTTPStatus.BAD_REQUEST:  # The path names no node, or no sequence number.
                 raise
@@ -150,11 +166,22 @@ class ObtFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             children = [file["stream"] for file in self._list_files(node=root, sequence="latest")]
         return _create_directory(children) if children or (root, name) == ("groups", None) else None
 
+    def _request_step(self, group: str, number: str) -> Any:
+        try:
+            return self._request_json("/v1/groups", group=group, step=number, usable="true")
+        except FileNotFoundError as error:
+            steps = (
+                self._request_json("/v1/groups", group=group, limit=0)["steps"] if number == "latest" else []
+            )
+            if any(step["state"] == "complete" for step in steps):  # The newest is lost or ambiguous.
+                raise ObtError(str(error)) from None
+            raise
+
     def _resolve_checkpoint(self, root: str, name: str, number: str) -> tuple[str, list[Transfer]]:
         """Returns the last component of its path without `latest`, and its pushes in rank order."""
         if (root, name, number) not in self._files:
             if root == "groups":
-                page = self._request_json("/v1/groups", group=name, step=number, usable="true")
+                page = self._request_step(name, number)
                 result = page["steps"][0]["path"].split("/")[2], page["files"]
             elif len(files := self._list_files(node=root, stream=name, sequence=number)) == 1:
                 result = f"{files[0]['sequence']:08}", files

@@ -115,6 +115,25 @@ def test_latest_never_mixes_two_checkpoints(fleet):
     run_on_ground(fleet, source)
 
 
+def test_only_an_absent_path_does_not_exist(fleet):
+    source = """
+        import shutil
+
+        push_files("step-1", {"a": b"1"}, group="run", step=1)
+        files = fsspec.filesystem("obt")
+        assert files.isfile("sat-01/run/1/a") and not files.isfile("sat-01/run/1")
+        assert not any(map(files.exists, ("sat-01/x/latest", "groups/x/latest", "shards/x", "x/y/latest")))
+        [file] = files._list_files(node="sat-01", stream="run")
+        shutil.rmtree(file["path"])
+        for method in (files.exists, files.isfile, files.isdir, files.glob):
+            for path in ("sat-01/run/latest/a", "groups/run/latest/a"):
+                assert_raises(obt.ObtError, method, path)
+        os.environ["OBT_TOKEN"] = "0" * 64
+        assert_raises(obt.ObtError, fsspec.filesystem("obt").exists, "shards/x")
+    """
+    run_on_ground(fleet, source)
+
+
 def test_frameworks_load_a_push_and_a_step_in_place(fleet):
     source = """
         import safetensors.torch, torch, torch.distributed.checkpoint as dcp
