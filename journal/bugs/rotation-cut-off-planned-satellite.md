@@ -8,6 +8,6 @@
 
 **Fix.** A station or neighbor also introduces the gateways to such a node. This works for satellites of 0.5.0 too.
 
-**Cost.** One datagram a second for each gateway, while the node is silent.
+**Cost.** One datagram every 3 s for each gateway, while the node is silent.
 
 **Test.** `test_fleet_catch_up.py`.

@@ -1,8 +1,10 @@
 """A node that may lack a change of the fleet waits, and a change that `fleet apply` reports takes effect."""
 
+import contextlib
 import os
 import socket
 import stat
+import subprocess
 
 import pytest
 from archive_cluster import copy_path, remove_path
@@ -35,7 +37,8 @@ def test_gateway_with_a_new_disk_and_its_first_files_publishes_under_no_former_n
     push = push_file(cluster, "sat-b", "a")
     if loses_keys:
         wait_until(lambda: "after a restart" in cluster.get_status(push).get("reason", ""))
-        assert "restart_required" in cluster.list_problem_kinds()
+        wait_until(lambda: "restart_required" in cluster.list_problem_kinds())
+        wait_until((cluster.get_data_directory("archive-1") / "fleet_document").exists)
         cluster.kill_nodes("archive-1")
         cluster.start_nodes("archive-1")
     cluster.run_command("sat-b", "wait", push["id"], "--timeout", 60)
@@ -89,6 +92,56 @@ def test_drained_station_with_a_new_disk_takes_no_custody_before_it_hears_the_ar
     assert cluster.get_status(push, "sat-01")["custody_bytes"] == 0
     cluster.start_nodes("archive-1")
     cluster.wait_for_file(push)
+
+
+@contextlib.contextmanager
+def make_read_only(directory):
+    if os.geteuid() != 0:
+        directory.chmod(0o500)
+        yield
+        directory.chmod(0o700)
+        return
+    if subprocess.run(["mount", "--bind", "-o", "ro", directory, directory]).returncode != 0:
+        pytest.skip("root ignores permissions, and may not mount here")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+def test_satellite_with_read_only_keys_and_a_new_disk_gives_no_custody_before_it_hears_the_archive(cluster):
+    cluster.write_cluster()
+    cluster.write_plan()
+    cluster.start_nodes("sat-01", "gs-01")
+    cluster.wipe_node("sat-01")
+    with make_read_only(cluster.get_machine_directory("sat-01") / "keys/sat-01"):
+        cluster.start_nodes("sat-01")
+        push = cluster.submit_file("a")
+        wait_until(lambda: "read-only key directory" in cluster.get_status(push, "sat-01").get("reason", ""))
+        assert cluster.get_status(push, "sat-01")["custody_bytes"] == 0
+        cluster.start_nodes("archive-1")
+        cluster.wait_for_file(push)
+        assert "fleet_not_stored" not in cluster.list_problem_kinds("sat-01")
+        cluster.replace_key("gs-01")
+        apply_fleet(cluster, "--rotate")
+        wait_until(lambda: "fleet_not_stored" in cluster.list_problem_kinds("sat-01"))
+
+
+def test_invalid_introductions_over_tcp_change_nothing(cluster):
+    cluster.start_fleet()
+    host, port = cluster.tables["archive-1"]["listen"].split(":")
+    claimed_id = (11).to_bytes(4)
+    for body in (
+        b"",
+        bytes(4),
+        claimed_id + bytes(9),
+        claimed_id + b"\0\x08\x3fobt\xff\xff\xff\xff",
+        b"\xff" * 70_000,
+    ):
+        with socket.create_connection((host, int(port))) as connection, contextlib.suppress(ConnectionError):
+            connection.sendall(b"OBTG" + bytes(4) + body)
+    cluster.publish_file("a")
+    assert not list_outdated_nodes(cluster)
 
 
 def test_settings_take_effect_or_are_a_problem(cluster):

@@ -70,11 +70,6 @@ void OrbitalRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
 }
 
 std::optional<Reason> OrbitalRole::find_path_obstacle() const {
-  if (agent_.context.link_obstacles.is_awaiting_gateway() && !agent_.peers.get_open_peers().empty()) {
-    return Reason{
-        ReasonCode::kArchiveUnreachable,
-        "waiting to hear an archive node, because this node has a new disk and a read-only key directory"};
-  }
   if (!agent_.peers.get_open_peers().empty() && !agent_.context.link_obstacles.is_inhibited())
     return ground_obstacles_.get_archive_obstacle();
   return explain_missing_contact(agent_.context, agent_.context.self, ReasonCode::kWaitingForContact);
@@ -122,6 +117,10 @@ void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
     }
   } else if (push_wait_reasons_.contains(entry.id)) {
     status.reason = push_wait_reasons_.get(entry.id);
+  } else if (agent_.context.link_obstacles.is_awaiting_gateway() && !agent_.peers.get_open_peers().empty()) {
+    status.reason = {
+        ReasonCode::kArchiveUnreachable,
+        "waiting to hear an archive node, because this node has a new disk and a read-only key directory"};
   } else if (agent_.peers.is_push_paused(agent_.peers.select_relay_station(), entry.manifest)) {
     status.reason = {
         ReasonCode::kWaitingForStationStorage,

@@ -18,6 +18,7 @@ constexpr Duration kFleetStoreRetryInterval = 2s;
 constexpr std::size_t kSpacePageBytes = 16 * kKibibyte;
 constexpr std::size_t kGroundPageBytes = 128 * kKibibyte;
 constexpr Duration kMinimumIntroductionInterval = 200ms;
+constexpr Duration kSupplementInterval = 3s;  // They must leave room for beacons on a slow uplink.
 constexpr Duration kPeerSearchInterval = 1s;
 constexpr std::size_t kMaximumIntroducedIdentityBytes = 300;  // A larger one may exceed the MTU.
 constexpr std::size_t kSearchedPeerCount = 16;
@@ -317,32 +318,43 @@ bool FleetDistributor::can_introduce(NodeId peer) const {
   return node != nullptr && !node->is_removed && peer != context_.self;
 }
 
-// The peer may also lack the last change of its own keys, links or settings.
+// The peer may also lack the last change of its own keys or settings.
 void FleetDistributor::send_introductions(NodeId peer) {
-  if (!can_introduce(peer)) return;
-  const auto [entry, is_first] = introduced_peers_.try_emplace(peer);
-  auto& [time, fragment_index] = entry->second;
-  if (!is_first && context_.get_time() < time + kMinimumIntroductionInterval) return;
-  time = context_.get_time();
-  std::vector<NodeId> members{context_.self, peer};
-  // A node that may not transmit learns its plan from beacons, and needs the key that has signed it.
-  if (context_.is_orbital(peer) && context_.cluster.get_node(peer).transmit == TransmitPolicy::kPlanned)
-    std::ranges::copy(context_.cluster.list_nodes(Role::kArchive), std::back_inserter(members));
-  std::vector<Introduction> introductions = membership_.list_introductions(members);
-  for (const NodeId id : members) {
-    const FleetMember* member = membership_.get_document()->find_member(id);
-    // An orbital node's details have both directions of its links with the ground.
-    const bool may_have_link =
-        (id == peer || id == context_.self) &&
-        (context_.is_orbital(context_.self) ? context_.is_orbital(peer)
-                                            : id == peer || !context_.is_orbital(peer));
-    if (member != nullptr &&
-        (may_have_link || member->encoded.identity.size() > kMaximumIntroducedIdentityBytes))
-      std::ranges::copy(membership_.list_fragments(id, fragment_index), std::back_inserter(introductions));
+  IntroducedPeer* state = can_introduce(peer) ? &introduced_peers_[peer] : nullptr;
+  const MonotonicTime now = context_.get_time();
+  if (state == nullptr || now < state->next_time) return;
+  state->next_time = now + kMinimumIntroductionInterval;
+  std::vector<Introduction> introductions = membership_.list_introductions({context_.self, peer});
+  if (now >= state->next_supplement_time) {
+    state->next_supplement_time = now + kSupplementInterval;
+    std::ranges::copy(list_supplements(peer, state->fragment_index), std::back_inserter(introductions));
+    state->fragment_index += kSelectedFragmentCount;
   }
-  fragment_index += kSelectedFragmentCount;
   for (const Introduction& introduction : introductions)
     agent_.link->send_introduction(peer, encode_tagged(introduction));
+}
+
+// What few peers need: the members that have their links, and the gateways' keys.
+std::vector<Introduction> FleetDistributor::list_supplements(NodeId peer, std::size_t fragment_index) {
+  std::vector<Introduction> introductions;
+  std::vector<NodeId> members;
+  // A node that may not transmit learns its plan from beacons, and needs the key that has signed it.
+  if (context_.is_orbital(peer) && context_.cluster.get_node(peer).transmit == TransmitPolicy::kPlanned) {
+    members = context_.cluster.list_nodes(Role::kArchive);
+    introductions = membership_.list_introductions(members);
+  }
+  // An orbital node's details have both directions of its links with the ground.
+  std::set<NodeId> link_owners{context_.self, peer};
+  if (context_.is_orbital(context_.self) != context_.is_orbital(peer)) link_owners.erase(context_.self);
+  if (context_.is_orbital(context_.self) && !context_.is_orbital(peer)) link_owners.clear();
+  members.insert(members.end(), {context_.self, peer});
+  for (const NodeId id : members) {
+    const FleetMember* member = membership_.get_document()->find_member(id);
+    if (member != nullptr &&
+        (link_owners.contains(id) || member->encoded.identity.size() > kMaximumIntroducedIdentityBytes))
+      std::ranges::copy(membership_.list_fragments(id, fragment_index), std::back_inserter(introductions));
+  }
+  return introductions;
 }
 
 // A peer answers a beacon whose key it lacks, but only if it knows the sender and its address. And a node

@@ -47,7 +47,8 @@ class FleetDistributor final : private IntroductionHandler {
 
  private:
   struct IntroducedPeer {
-    MonotonicTime time;
+    MonotonicTime next_time = MonotonicTime::min();
+    MonotonicTime next_supplement_time = MonotonicTime::min();
     std::size_t fragment_index = 0;
   };
 
@@ -72,6 +73,7 @@ class FleetDistributor final : private IntroductionHandler {
   bool has_crosslinks() const;
   bool can_introduce(NodeId peer) const;
   void send_introductions(NodeId peer);
+  std::vector<Introduction> list_supplements(NodeId peer, std::size_t fragment_index);
   void search_peers();
   void search_ground_peers();
   void search_orbital_peers();
