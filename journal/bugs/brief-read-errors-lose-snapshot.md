@@ -11,4 +11,4 @@ recovered them.
 
 **Cost.** None while reads succeed.
 
-**Test.** `FailedReadTest.NoRunOfFailedReadsIsDamage`, and `tests/system/test_read_faults.py`.
+**Test.** `FailedReadTest.NoRunOfFailedReadsIsDamage`, and `tests/system/test_start_faults.py`.

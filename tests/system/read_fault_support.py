@@ -78,3 +78,31 @@ def faulty_cluster(tmp_path, fault_libraries):
         yield cluster
     finally:
         cluster.kill_nodes(*cluster.processes)
+
+
+def start_with_pending_work(cluster):
+    """Afterwards the store, the station and the satellite each have data that no other ground node has."""
+    cluster.start_nodes(*cluster.nodes)
+    cluster.push_random_file(100_000)
+    cluster.run_command("archive-1", "put", write_random_file(cluster.directory / "shard"), "shard")
+    cluster.run_command("sat-01", "pull", "shard", "--stream", "data", "--timeout", 60)
+    cluster.check_pushes()
+    for node in ("sat-01", "archive-1"):
+        cluster.run_command(node, "token", "create", "job", "--role", "read")
+    cluster.kill_nodes("archive-1")
+    for size_bytes in (10, 3_000_000):
+        cluster.push_random_file(size_bytes)
+    wait_until(lambda: cluster.get_status(cluster.pushes[-1], "sat-01")["custody_bytes"] > 0)
+
+
+def check_nothing_is_lost(cluster):
+    cluster.check_pushes()
+    pull = cluster.run_json("sat-01", "pull", "shard", "--stream", "data", "--timeout", 60)
+    assert (pull["sequence"], hash_file(pull["path"])) == (2, hash_file(cluster.directory / "shard"))
+    for node in ("sat-01", "archive-1"):
+        wait_until(
+            lambda node=node: "job" in cluster.run_command(node, "token", "list", expected_status=None).stdout
+        )
+    assert not list(cluster.directory.glob("data/*/quarantine")) + list(
+        cluster.directory.glob("data/*/*.corrupt")
+    )

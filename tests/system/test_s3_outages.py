@@ -152,10 +152,10 @@ def test_restore_is_compressed_after_several_failed_encodings(cluster, proxy, tm
     upload_indices = itertools.count()
 
     def is_early_write(request):
-        return request.command in ("PUT", "POST") and "/shards/" in request.path and next(upload_indices) < 4
+        return re.search("/shards/.*[?]uploads", request.path) and next(upload_indices) < 6
 
     times = reject_requests(proxy, 400, "ExpiredToken", is_early_write)
     pull = cluster.run_json(
         "sat-01", "pull", "objects/sat-01/checkpoints/1", "--stream", "r", "--timeout", 60
     )
-    assert len(times) == 4 and pull["payload_bytes"] < pull["size_bytes"] / 10
+    assert len(times) == 6 and pull["payload_bytes"] < pull["size_bytes"] / 10
