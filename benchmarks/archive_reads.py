@@ -24,7 +24,7 @@ from node_processes import OBT, REPOSITORY
 from pinned_fleet import CORES, ROLES, PinnedFleet
 
 sys.path.append(str(REPOSITORY / "python"))
-from obt import Client
+from obt import Client, range_checksums
 from obt.filesystem import ObtFileSystem
 
 torch, dcp, safetensors = map(
@@ -39,6 +39,7 @@ def print_times(
     durations: dict[str, list[float]] = {interface: [] for interface in operations}
     for _ in range(REPEAT_COUNT):
         for interface, operation in operations.items():
+            range_checksums._block_crcs.clear()  # Each read is the first of its process.
             start_time = time.monotonic()
             result = operation()
             durations[interface].append(time.monotonic() - start_time)

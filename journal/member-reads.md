@@ -43,16 +43,29 @@ process group's store was rejected: a rank that has also read alone would shift 
 
 ## Verifying what `obt://` reads
 
+0.5.0 combined the CRC-64 of the ranges that the reader had fetched anyway, and compared it at nine tenths of a file. That cost at most a tenth more, but
+[returned damaged bytes](bugs/partial-read-returns-damaged-bytes.md) to every reader that stopped earlier.
+
 | Option | Verdict |
 |---|---|
-| The node verifies a file when it is opened | It doubles the store's reads, and a read of one header costs the whole file. |
-| Checksums of blocks | They do not fit the manifest, for the same reason as the 321st span. |
-| The reader combines the CRC-64 of the ranges that it has fetched | Chosen. At nine tenths it fetches the rest, so a verified member costs at most about a tenth more. |
+| Checksums of blocks in the manifest | They do not fit, for the same reason as the 321st span, and stored checkpoints lack them. |
+| The gateway verifies a span, and serves and caches checksums of its blocks | It would save the second pass over the network, and share the first among ranks. It needs a new operation and a bounded cache, and was not built. |
+| The reader copies the file to a local disk | A member can have 40 GB. Chosen only for [shards](bugs/shard-read-takes-quadratic-time.md). |
+| **The first read fetches the whole span, and records its running CRC-64 every 64 KiB** | Chosen. Later reads fetch whole blocks and compare them, so damage that appears between the passes is found too. It needs nothing from the node. |
 
-The first two were rejected by reading. liblzma's CRC runs at 5 to 13 GB/s without the GIL. A file that is no member has only a SHA-256, so it is hashed in the order of the reads, and fetched again from the first gap.
-In one run of the benchmark each, without and with verification, `torch.load` of 8 tensors took 0.21 and 0.23 s, and `dcp.load` of 2,000 took 1.09 and 1.28 s, while its local baseline moved from 0.66 to 0.76 s.
+The first two were rejected by reading. A file without a span is verified by its SHA-256 in the same pass. A process keeps the checksums of 1,024 spans, 128 KiB for each GiB.
+There is no second pass for a file of up to 96 MiB, which stays in memory, for a read of a whole file, or for `get()`, which renames its copy once it is verified.
 
-A directory of release 0.4.0 has one SHA-256, so no reader can both verify a member and read only that member. Above 320 entries that needs an index outside the manifest, with the costs in the first table. Neither is fixed.
+The benchmark above, directory store, 4 cores of a machine with a load of 55, one run each, medians of 3, in seconds. Each read is the first of its process.
+
+| 256 MiB in 8 tensors; in 2,000 | 0.5.0 | Now | Local, in both runs |
+|---|---|---|---|
+| Copy | 0.45; 0.69 | 0.30; 0.42 | 0.19 to 0.24 |
+| `torch.load` | 0.23; 0.89 | 0.54; 1.09 | 0.10 to 0.22 |
+| safetensors | 0.29; 0.32 | 0.49; 0.57 | 0.22 to 0.31 |
+| `dcp.load` | 0.52; 1.57 | 0.63; 1.75 | 0.22 to 0.98 |
+
+The worst case is not in that table: a read of one header costs the whole member, or the whole directory if that has no spans, and each rank of a resharded load pays it for every file that it touches.
 
 ## The program's start
 

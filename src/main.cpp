@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -40,12 +41,26 @@ void register_commands(Command root) {
   register_lab_generate_command(lab);
 }
 
+// A file or socket must not get the descriptor of a closed standard stream. Input and results still fail with
+// EBADF, and messages are discarded.
+void reserve_standard_descriptors() {
+  int descriptor = 0;
+  for (const int access_mode : {O_WRONLY, O_RDONLY, O_WRONLY}) {
+    if (fcntl(descriptor++, F_GETFD) < 0) open("/dev/null", access_mode);  // It takes the lowest free one.
+  }
+}
+
 }  // namespace
 }  // namespace obt
 
 int main(int argument_count, char** arguments) {
+  obt::reserve_standard_descriptors();
   // Standard output has only results.
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
-  return static_cast<int>(obt::run_command_line(argument_count, arguments, obt::register_commands));
+  try {
+    return static_cast<int>(obt::run_command_line(argument_count, arguments, obt::register_commands));
+  } catch (const std::system_error&) {  // The error message could not be written.
+    return static_cast<int>(obt::ExitStatus::kError);
+  }
 }

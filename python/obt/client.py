@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -201,9 +202,14 @@ class Client:
                 process.kill()
 
     def run_command(self, verb: str, *arguments: str, **options: object) -> Any:
-        """Runs any command, such as run_command("ls", "sat-01", limit=5), and returns its JSON output."""
+        """Runs any command, such as run_command("ls", "sat-01", limit=5), and returns its JSON output.
+
+        The output of `events` is a list.
+        """
         command = self.build_command(verb, *arguments, json=True, **options)
         result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True)
+        if result.returncode == 0 and verb == "events":
+            return list(map(json.loads, result.stdout.splitlines()))
         try:
             output = json.loads(result.stdout)
         except ValueError:
@@ -221,7 +227,10 @@ class Client:
     def build_command(self, verb: str, *arguments: str, **options: object) -> list[str]:
         cluster = self.cluster and os.fspath(self.cluster)
         all_options = format_options(node=self.node, cluster=cluster, **options)
-        return [find_program(), *verb.split(), *all_options, *(["--", *arguments] if arguments else [])]
+        words = verb.split()
+        if arguments and re.fullmatch("[a-z][a-z-]*", arguments[0]):  # It may be a subcommand.
+            words, arguments = [*words, arguments[0]], arguments[1:]
+        return [find_program(), *words, *all_options, *(["--", *arguments] if arguments else [])]
 
     def _request_transfer(self, verb: str, *arguments: str, **options: object) -> Transfer:
         output = self.run_command(verb, *arguments, **options)

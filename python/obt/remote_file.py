@@ -1,19 +1,15 @@
-"""Reads a file of the archive, or a member of a directory, with HTTP ranges."""
+"""A seekable file object for a file of the archive, or a member of a directory."""
 
 import collections
 import concurrent.futures
-import contextlib
-import http
-import http.client
 import io
+import mmap
 import os
-from collections.abc import Iterator
-from dataclasses import dataclass, field
+import tempfile
+from dataclasses import dataclass
 from typing import Any
 
-from .client import ObtError
-from .connection import ApiError, Connection, Endpoint
-from .range_checksums import RangeChecksums, Span
+from .remote_content import ConnectionPool, Location, RemoteContent
 
 _MINIMUM_EXTENT_BYTES = 128 * 1024
 _MAXIMUM_EXTENT_BYTES = 4 * 1024 * 1024
@@ -23,47 +19,7 @@ _READ_AHEAD_EXTENT_COUNT = 4
 _SMALL_READ_BYTES = 1024 * 1024
 _MINIMUM_PART_BYTES = 4 * 1024 * 1024
 _MAXIMUM_PART_COUNT = 8
-_MAXIMUM_FAILURE_COUNT = 3  # In a row, without any byte.
-
-
-class ConnectionPool:
-    """Any thread may use it, also after a fork."""
-
-    def __init__(self, endpoint: Endpoint) -> None:
-        self._endpoint = endpoint
-        self._idle_connections: dict[int, list[Connection]] = collections.defaultdict(list)  # By process id.
-
-    @contextlib.contextmanager
-    def borrow_connection(self) -> Iterator[Connection]:
-        idle_connections = self._idle_connections[os.getpid()]
-        try:
-            connection = idle_connections.pop()
-        except IndexError:
-            connection = Connection(self._endpoint)
-        try:
-            yield connection
-        except BaseException as error:
-            connection.close()
-            if isinstance(error, ApiError) and error.status == http.HTTPStatus.NOT_FOUND:
-                raise FileNotFoundError(str(error)) from None
-            raise
-        idle_connections.append(connection)
-
-    def __del__(self) -> None:
-        for connection in self._idle_connections[os.getpid()]:
-            connection.close()
-
-
-@dataclass(frozen=True)
-class Location:
-    """A range of content that cannot change: the node answers for no other than that with `sha256`."""
-
-    api_path: str
-    sha256: str
-    offset: int
-    size_bytes: int
-    checksum: Span | str | None  # A member of a directory of release 0.4.0 has none.
-    query: dict[str, object] = field(default_factory=dict)
+_MAXIMUM_RETAINED_BYTES = _CACHED_EXTENT_COUNT * _MAXIMUM_EXTENT_BYTES
 
 
 @dataclass(eq=False)
@@ -82,14 +38,15 @@ class RangeReader(io.RawIOBase):
 
     def __init__(self, pool: ConnectionPool, location: Location, name: str) -> None:
         self.name = name
-        self._pool = pool
+        self._content = RemoteContent(pool, location, name)
         self._location = location
         self._position = 0
         self._scan_offset = self._scan_end = 0  # The range of the reads since the last seek.
         self._extents: collections.deque[_Extent] = collections.deque(maxlen=_CACHED_EXTENT_COUNT)  # By use.
         self._executor = concurrent.futures.ThreadPoolExecutor(_MAXIMUM_PART_COUNT)
         self._process_id = os.getpid()
-        self._checksums = self._create_checksums()  # None once the file is verified.
+        if location.size_bytes == 0:  # No read would verify that it is empty.
+            self._content.read_range(0)
 
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
@@ -117,35 +74,53 @@ class RangeReader(io.RawIOBase):
         if not view:
             return 0
         if self._process_id != os.getpid():  # A fork has copied the futures, but not their threads.
-            self._extents.clear()
+            if self._location.is_seekable:  # Otherwise nothing is read ahead.
+                self._extents.clear()
             self._executor = concurrent.futures.ThreadPoolExecutor(_MAXIMUM_PART_COUNT)
             self._process_id = os.getpid()
-            self._checksums = self._checksums and self._create_checksums()
         if self._position != self._scan_end:
             self._scan_offset = self._position
         extent = self._find_extent(self._position)
+        if extent is None and not (self._location.is_seekable and self._content.has_block_checksums()):
+            size_bytes = self._read_whole_file(view)
+        else:
+            size_bytes = self._read_blocks(view, extent)
+        self._scan_end = self._position = self._position + size_bytes
+        return size_bytes
+
+    def _read_whole_file(self, view: memoryview) -> int:
+        """Fills `view` in one request for the whole file, and retains the rest if that saves a second one."""
+        file_bytes = self._location.size_bytes
+        if self._position == 0 and len(view) >= max(file_bytes - _SMALL_READ_BYTES, _SMALL_READ_BYTES):
+            remainder = memoryview(bytearray(file_bytes - len(view)))
+            self._content.read_range(0, view, remainder)
+            self._add_extent(len(view), remainder)
+        elif file_bytes <= _MAXIMUM_RETAINED_BYTES or not self._location.is_seekable:
+            content = _allocate_buffer(file_bytes)
+            self._content.read_range(0, content)
+            self._add_extent(0, content)
+            view[:] = content[self._position :][: len(view)]
+        else:
+            self._content.read_range(self._position, view)
+        return len(view)
+
+    def _read_blocks(self, view: memoryview, extent: _Extent | None) -> int:
         is_scanning = self._position - self._scan_offset >= _MAXIMUM_EXTENT_BYTES
         if extent is None and is_scanning and len(view) <= _READ_AHEAD_EXTENT_COUNT * _MAXIMUM_EXTENT_BYTES:
             self._read_ahead(self._position)
             extent = self._find_extent(self._position)
         if extent is None and len(view) >= _SMALL_READ_BYTES:
             self._read_parts(self._position, view)
-            if self._checksums:
-                self._checksums.add_used_range(self._position, view)
-        else:
-            cached = self._use_extent(extent or self._fetch_extent(len(view)))
-            view = view[: len(cached)]
-            view[:] = cached[: len(view)]
-        if self._checksums and self._checksums.is_nearly_complete():
-            if not self._checksums.verify_file(self._read_unrecorded_bytes):
-                raise ObtError(f"{self.name} is corrupt in the archive: its checksum differs")
-            self._checksums = None
-        self._scan_end = self._position = self._position + len(view)
-        return len(view)
+            return len(view)
+        cached = self._use_extent(extent or self._fetch_extent(len(view)))[: len(view)]
+        view[: len(cached)] = cached
+        return len(cached)
 
-    def _create_checksums(self) -> RangeChecksums | None:
-        location = self._location
-        return RangeChecksums(location.size_bytes, location.checksum) if location.checksum else None
+    def _add_extent(self, offset: int, content: memoryview, is_sequential: bool = False) -> _Extent:
+        extent = _Extent(offset, offset + len(content), concurrent.futures.Future(), is_sequential)
+        extent.content.set_result(content)
+        self._extents.append(extent)
+        return extent
 
     def _find_extent(self, offset: int) -> _Extent | None:
         for extent in reversed(self._extents):
@@ -161,8 +136,6 @@ class RangeReader(io.RawIOBase):
             self._read_ahead(extent.end)
         content = extent.content.result()
         self._extents.append(extent)
-        if self._checksums:
-            self._checksums.add_used_range(extent.offset, content)
         return content[self._position - extent.offset :]
 
     def _read_ahead(self, offset: int) -> None:
@@ -187,64 +160,36 @@ class RangeReader(io.RawIOBase):
             offset = predecessor.end
             extent_bytes = min(2 * (predecessor.end - predecessor.offset), _MAXIMUM_EXTENT_BYTES)
         end = min(max(offset + extent_bytes, self._position + size_bytes), self._location.size_bytes)
-        extent = _Extent(offset, end, concurrent.futures.Future(), extent_bytes == _MAXIMUM_EXTENT_BYTES)
-        extent.content.set_result(self._read_bytes(offset, end))
-        self._extents.append(extent)
-        return extent
+        return self._add_extent(offset, self._read_bytes(offset, end), extent_bytes == _MAXIMUM_EXTENT_BYTES)
 
     def _read_bytes(self, offset: int, end: int) -> memoryview:
         view = memoryview(bytearray(end - offset))
-        self._read_part(offset, view)
+        self._content.read_range(offset, view)
         return view
 
     def _read_parts(self, offset: int, view: memoryview) -> None:
         part_count = min(len(view) // _MINIMUM_PART_BYTES, _MAXIMUM_PART_COUNT)
         if part_count < 2:
-            return self._read_part(offset, view)
+            return self._content.read_range(offset, view)
         part_bytes = -(-len(view) // part_count)
         # Leaving the block waits for every part, also after an error: they write to the caller's buffer.
         with concurrent.futures.ThreadPoolExecutor(part_count) as executor:
-            starts = range(0, len(view), part_bytes)
-            list(
-                executor.map(lambda start: self._read_part(offset + start, view[start:][:part_bytes]), starts)
-            )
+            offsets = range(offset, offset + len(view), part_bytes)
+            parts = [view[start - offset :][:part_bytes] for start in offsets]
+            list(executor.map(self._content.read_range, offsets, parts))
 
-    def _read_part(self, offset: int, view: memoryview) -> None:
-        self._receive_range(offset, view)
-        if checksums := self._checksums:
-            checksums.add_fetched_range(offset, view)
 
-    def _read_unrecorded_bytes(self, offset: int, end: int) -> memoryview:
-        """The range may extend beyond the file, to its tar headers."""
-        extent = self._find_extent(offset)
-        if extent and end <= extent.end:
-            return extent.content.result()[offset - extent.offset : end - extent.offset]
-        view = memoryview(bytearray(end - offset))
-        self._receive_range(offset, view)
-        return view
-
-    def _receive_range(self, offset: int, view: memoryview) -> None:
-        """Continues at the same offset when the connection breaks."""
-        location = self._location
-        offset += location.offset
-        failure_count = 0
-        with self._pool.borrow_connection() as connection:
-            while view:
-                headers = {
-                    "Range": f"bytes={offset}-{offset + len(view) - 1}",
-                    "If-Match": f'"{location.sha256}"',
-                }
-                response = connection.open_response("GET", location.api_path, location.query, headers=headers)
-                if response.status != http.HTTPStatus.PARTIAL_CONTENT:
-                    raise ObtError(f"a proxy before {connection.endpoint.url} ignores the Range header")
-                with contextlib.suppress(OSError, http.client.HTTPException):
-                    while view and (size_bytes := response.readinto(view)):
-                        view, offset, failure_count = view[size_bytes:], offset + size_bytes, 0
-                if view or not response.isclosed():
-                    connection.close()
-                failure_count += 1
-                if view and failure_count > _MAXIMUM_FAILURE_COUNT:
-                    raise ObtError(f"the node cannot read {self.name} at offset {offset - location.offset}")
+def _allocate_buffer(size_bytes: int) -> memoryview:
+    """A large buffer is a temporary file."""
+    if size_bytes <= _MAXIMUM_RETAINED_BYTES:
+        return memoryview(bytearray(size_bytes))
+    with tempfile.TemporaryFile() as file:
+        try:
+            os.posix_fallocate(file.fileno(), 0, size_bytes)
+        except OSError as error:
+            error.add_note(f"obt:// needs size_bytes={size_bytes} in {tempfile.gettempdir()}: set TMPDIR")
+            raise
+        return memoryview(mmap.mmap(file.fileno(), size_bytes))
 
 
 class RemoteFile(io.BufferedReader):

@@ -17,7 +17,7 @@ def connect(fleet, monkeypatch, tmp_path):
     return lambda node: obt.Client(node, fleet.cluster_file)
 
 
-@pytest.mark.parametrize("name", ["model.pt", "-", "--wait", "é $(a) b"])
+@pytest.mark.parametrize("name", ["model.pt", "-", "--wait", "status", "é $(a) b"])
 def test_file_is_pushed_fetched_and_pulled(connect, tmp_path, name):
     (tmp_path / name).write_text("weights")
     push = connect("sat-01").push(name, "-run", priority=-1, deadline="20min", idempotency_key="key")
@@ -29,6 +29,17 @@ def test_file_is_pushed_fetched_and_pulled(connect, tmp_path, name):
     assert (tmp_path / name).read_text() == "weights"
     pull = connect("sat-02").pull("objects/sat-01/-run/latest", "restore", wait=True)
     assert (tmp_path / pull["path"]).read_text() == "weights"
+
+
+def test_run_command_runs_subcommands_and_returns_all_events(connect, tmp_path):
+    archive = connect("archive-1")
+    (tmp_path / "ls").write_text("weights")
+    for event_count in range(3):
+        assert len(archive.run_command("events")) == event_count
+        archive.wait(connect("sat-01").push("ls", "run", wait=True)["id"])
+    assert archive.run_command("put", "ls", "get")["object"] == "get"
+    archive.run_command("retention", "set", "sat-01/run", keep=3)
+    assert "sat-01" in str(archive.run_command("retention", "list"))
 
 
 def test_events_resume_after_a_cursor_and_follow(connect, tmp_path):

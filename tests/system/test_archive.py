@@ -32,7 +32,7 @@ def test_any_gateway_serves_pushed_files_and_directories(start_cluster, settings
         assert cluster.run_json(gateway, "verify")["verified_count"] == 3
         (tmp_path / gateway).mkdir()
         for transfer in transfers:
-            cluster.run_command(gateway, "get", transfer["path"], tmp_path / gateway)
+            cluster.run_command(gateway, "get", transfer["path"], f"{tmp_path / gateway}/")
         assert read_tree(tmp_path / gateway) == read_tree(source)
 
 

@@ -3,6 +3,7 @@
 import io
 import os
 import tarfile
+import textwrap
 from pathlib import Path
 
 import pytest
@@ -91,6 +92,43 @@ def test_member_of_an_unsorted_archive_of_many_files(cluster, padding_bytes):
         assert (result.stdout, b"all of its" in result.stderr) == (contents[name], padding_bytes > 0)
     write_random_file(stored_path / name, len(contents[name]))
     assert b"is corrupt" in read_member(cluster, name, expected_status=1).stderr
+
+
+@pytest.mark.parametrize("padding_bytes", [0, 2 << 20], ids=["with_checksums", "without_checksums"])
+def test_listing_fails_if_any_header_is_zeroed(start_cluster, minio, padding_bytes):
+    archive, header_offsets, zeroed_offset = io.BytesIO(), [], None
+    with tarfile.open(fileobj=archive, mode="w", format=tarfile.GNU_FORMAT) as tar:
+        for name in ("a", "b/", "b/c", "d" * 512 + "/", "e", "f/"):
+            header = tarfile.TarInfo("/".join(textwrap.wrap(name, 170)))
+            header.type, header.size = (tarfile.DIRTYPE, 0) if name.endswith("/") else (tarfile.REGTYPE, 700)
+            header_offsets.append(archive.tell())
+            tar.addfile(header, io.BytesIO(os.urandom(header.size)))
+
+    def zero_header(request, body):
+        if zeroed_offset is None or request.command != "GET" or "/objects/sat-01/" not in request.path:
+            return None
+        status, headers, content = request.forward_request(body)
+        offset = zeroed_offset - int(request.headers.get("Range", "bytes=0-")[6:].split("-")[0])
+        begin, end = (min(max(value, 0), len(content)) for value in (offset, offset + 512))
+        return status, headers, content[:begin] + bytes(end - begin) + content[end:]
+
+    with FaultyProxy(minio.port, [None]) as proxy:
+        cluster = start_cluster(settings=format_archive_settings(proxy.server_port))
+        target, body = (
+            "/v1/pushes?stream=checkpoints&name=step&directory=true",
+            archive.getvalue() + bytes(padding_bytes),
+        )
+        send_request(
+            open_connection(cluster, "sat-01"), "POST", target, body, get_token_header(cluster, "sat-01")
+        )
+        [push] = cluster.run_json("sat-01", "status")["transfers"]
+        cluster.run_json("archive-1", "wait", push["id"])
+        proxy.intercept_request = zero_header
+        assert len(cluster.run_command("archive-1", "ls", push["id"], "--members").stdout.splitlines()) == 4
+        # Without checksums, a zeroed last block cannot be told from the trailer.
+        for zeroed_offset in header_offsets[: -1 if padding_bytes else None]:  # noqa: B007
+            result = cluster.run_command("archive-1", "ls", push["id"], "--members", expected_status=1)
+            assert "is corrupt" in result.stderr
 
 
 def test_member_of_a_step_is_found_in_its_rank(cluster, tmp_path):

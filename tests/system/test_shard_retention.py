@@ -28,7 +28,7 @@ def test_shards_are_fetched_and_deleted(archive_cluster, tmp_path):  # noqa: F81
 
     assert "3 fetched" in run_command("get", "shards/corpus/", tmp_path / "copy").stdout
     assert "3 unchanged" in run_command("get", "shards/corpus/", tmp_path / "copy").stdout
-    run_command("get", "shards/corpus-2/tree", tmp_path)
+    run_command("get", "shards/corpus-2/tree", f"{tmp_path}/")
     assert read_tree(tmp_path / "copy") == read_tree(tmp_path / "tree") == read_tree(corpus)
     headers = get_token_header(archive_cluster, "archive-1") | {"Range": "bytes=100003-100006"}
     connection = open_connection(archive_cluster, "archive-1")

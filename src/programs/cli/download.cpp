@@ -24,13 +24,25 @@ namespace {
 constexpr Duration kReconnectInterval = 500ms;
 constexpr Duration kReconnectTimeout = 60s;
 
+Path get_staging_path(const Path& destination) {
+  const Sha256Digest digest = compute_sha256(as_bytes(destination.filename().native()));
+  return destination.parent_path() / (".obt-get-" + format_hex(ByteView(digest).first(8)));
+}
+
+// Returns the null signal if signal_number is ignored, as under nohup. Linux queues even an ignored signal
+// while it is blocked.
+int filter_ignored_signal(int signal_number) {
+  struct sigaction action {};
+  sigaction(signal_number, nullptr, &action);
+  return action.sa_handler == SIG_IGN ? 0 : signal_number;
+}
+
 // Holds a download until it is complete. A later run for the same destination finds it again.
 // SIGINT, SIGTERM and SIGHUP take effect only after its destruction.
 class DownloadDirectory {
  public:
-  DownloadDirectory(const Path& destination, const std::string& sha256) {
-    const Sha256Digest digest = compute_sha256(as_bytes(destination.filename().native()));
-    path_ = destination.parent_path() / (".obt-get-" + format_hex(ByteView(digest).first(8)));
+  DownloadDirectory(const Path& destination, const std::string& sha256)
+      : path_(get_staging_path(destination)) {
     const bool is_new = mkdir(path_.c_str(), S_IRWXU) == 0;
     if (!is_new && errno != EEXIST) {
       throw Error(ErrorCode::kIo, "cannot write to directory {}: {}", destination.parent_path().string(),
@@ -69,7 +81,8 @@ class DownloadDirectory {
   bool is_interrupted() const { return interrupts_.wait_for_signal(0s); }
 
  private:
-  SignalDescriptor interrupts_{SIGINT, SIGTERM, SIGHUP};
+  SignalDescriptor interrupts_{filter_ignored_signal(SIGINT), filter_ignored_signal(SIGTERM),
+                               filter_ignored_signal(SIGHUP)};
   Path path_;
   std::optional<FileDescriptor> lock_;
   bool is_kept_ = false;
@@ -229,17 +242,27 @@ Path complete_download(ApiClient& client, const Json& transfer, DownloadDirector
   return path;
 }
 
-// NFS and FUSE lack RENAME_NOREPLACE. There link() refuses an existing file, and rename() replaces no
-// directory that has entries.
-void move_download(const Path& staged_path, const Path& destination, RenameMode rename_mode) {
-  if (rename_mode == RenameMode::kNoReplace) {
-    if (renameat2(AT_FDCWD, staged_path.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE) == 0 ||
-        link(staged_path.c_str(), destination.c_str()) == 0)
-      return;
-    if (std::filesystem::exists(std::filesystem::symlink_status(destination)))
-      throw Error(ErrorCode::kAlreadyExists, "{} exists", destination.string());
-  }
-  PosixFileSystem().rename_path(staged_path, destination, RenameMode::kReplace);
+// A rename would destroy a device, a pipe or /dev/stdout instead of writing to it.
+void reject_special_file(const Path& destination) {
+  std::error_code no_link_error;
+  if (!std::filesystem::is_other(destination) &&
+      !std::filesystem::read_symlink(destination, no_link_error).native().starts_with("/proc/"))
+    return;
+  throw Error(ErrorCode::kAlreadyExists,
+              "{0} is no regular file: to write to it, pass the destination - and append `> {0}`",
+              destination.string());
+}
+
+// A directory with entries may be the result of the same command for an earlier checkpoint, whose files would
+// stay at the paths where the caller expects the new ones.
+bool is_parent_directory(const Path& target, const Json& file, const std::string& name) {
+  if (!target.has_filename() || target.filename() == "." || target.filename() == "..") return true;
+  if (!std::filesystem::is_directory(target)) return false;
+  if (file["is_directory"] != true || std::filesystem::is_empty(target)) return true;
+  throw Error(
+      ErrorCode::kAlreadyExists,
+      "{0} exists, and a directory is never replaced: delete it first, or write {0}/ to create {0}/{1}",
+      target.string(), name);
 }
 
 Path complete_member_download(ApiClient& client, const Json& transfer, DownloadDirectory& staging) {
@@ -266,6 +289,30 @@ Path stage_download(ApiClient& client, const Json& transfer, DownloadDirectory& 
 }
 
 }  // namespace
+
+// NFS and FUSE lack RENAME_NOREPLACE. There link() refuses an existing file, and rename() replaces no
+// directory that has entries.
+void move_download(const Path& staged_path, const Path& destination, RenameMode rename_mode) {
+  reject_special_file(destination);
+  if (rename_mode == RenameMode::kNoReplace) {
+    if (renameat2(AT_FDCWD, staged_path.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE) == 0 ||
+        link(staged_path.c_str(), destination.c_str()) == 0)
+      return;
+    if (std::filesystem::exists(std::filesystem::symlink_status(destination)))
+      throw Error(ErrorCode::kAlreadyExists, "{} exists", destination.string());
+  }
+  PosixFileSystem().rename_path(staged_path, destination, RenameMode::kReplace);
+}
+
+void discard_partial_download(const Path& destination) {
+  const Path path = get_staging_path(destination);
+  if (!std::filesystem::exists(path)) return;
+  try {
+    const DownloadDirectory staging(destination, /*sha256=*/"");
+  } catch (const Error& error) {
+    fmt::print(stderr, "obt: cannot remove {}: {}\n", path.string(), error.what());
+  }
+}
 
 std::string compute_directory_sha256(const Path& directory) {
   PosixFileSystem file_system;
@@ -297,6 +344,7 @@ void download_to_path(ApiClient& client, const Json& transfer, const Path& desti
 }
 
 void check_destination(const Path& destination, const Json& file, bool should_replace) {
+  reject_special_file(destination);
   if (!std::filesystem::exists(destination)) return;
   const bool can_replace = file["is_directory"] != true && !std::filesystem::is_directory(destination);
   if (can_replace && should_replace) return;
@@ -318,8 +366,7 @@ ExitStatus fetch_file(ClientSession& session, Json file, const std::string& name
     return ExitStatus::kSuccess;
   }
   validate_file_name(name);
-  const bool is_parent = !target.has_filename() || std::filesystem::is_directory(target);
-  const Path destination = is_parent ? target / name : target;
+  const Path destination = is_parent_directory(target, fetched, name) ? target / name : target;
   check_destination(destination, fetched, should_replace);
   download_to_path(session.client, file, destination,
                    should_replace ? RenameMode::kReplace : RenameMode::kNoReplace);

@@ -8,6 +8,10 @@ namespace obt {
 // `destination` appears only complete and verified. A directory is unpacked, and is never replaced.
 void download_to_path(ApiClient& client, const Json& transfer, const Path& destination,
                       RenameMode rename_mode);
+// Renames a verified download. Throws kAlreadyExists if rename_mode or the type of `destination` forbids it.
+void move_download(const Path& staged_path, const Path& destination, RenameMode rename_mode);
+// Removes what an interrupted download_to_path() has left beside `destination`, unless it is still running.
+void discard_partial_download(const Path& destination);
 std::string compute_directory_sha256(const Path& directory);  // Of the archive that `obt put` would send.
 // Downloads a directory to compare it. The hash of another program's tar archive depends on more than its
 // files.

@@ -283,9 +283,10 @@ ExitStatus run_verify(ClientSession& session, const FileOptions& options) {
                "lists them; without --dry-run, it records their deletion as deliberate.\n",
                absent_count);
   }
-  if (verified_count + failed_count == 0 && !options.selector.empty()) {
-    throw Error(ErrorCode::kNotFound, "'{}' selects no visible file on node {}", options.selector,
-                session.node.name);
+  const std::string& stream = options.filters.at("stream");
+  if (verified_count + failed_count == 0 && !(options.selector.empty() && stream.empty())) {
+    throw Error(ErrorCode::kNotFound, "'{}' selects no visible file on node {}",
+                options.selector.empty() ? "--stream " + stream : options.selector, session.node.name);
   }
   session.print_result({{"verified_count", verified_count},
                         {"failed_count", failed_count},
@@ -316,9 +317,8 @@ void register_ls(Command command) {
 void register_get(Command command) {
   FileOptions& options = set_client_action(command, run_get);
   command.add_option("selector", &options.selector, "One visible file or directory").set_required();
-  command.add_option(
-      "destination,-o,--output", &options.destination,
-      "A new path, a directory (existing, or ending in /), or - for standard output (default: .)");
+  command.add_option("destination,-o,--output", &options.destination,
+                     "A new path, DIRECTORY/ to put it there, or - for standard output (default: .)");
   command.add_option("--member", &options.member, "Only this file of a directory").set_value_name("FILE");
   command.add_flag("--force", &options.should_replace, "Replace an existing file");
   command.set_footer(

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "base/platform/posix_file_system.h"
 #include "programs/cli/download.h"
 #include "programs/cli/file_selector.h"
@@ -25,6 +27,28 @@ void require_step(const QueryParameters& query) {
 }
 
 Path format_rank_path(const Json& file) { return Path(file["group"]["rank"].dump()) / get_file_name(file); }
+
+// Throws unless the rank directories in `destination` will hold only `files` once those are moved there.
+void check_step_destination(const Path& destination, const Json& files, bool should_replace) {
+  std::set<Path> paths;
+  for (const Json& file : files) {
+    validate_file_name(get_file_name(file));
+    check_destination(*paths.insert(destination / format_rank_path(file)).first, file, should_replace);
+  }
+  for (std::size_t rank = 0;; ++rank) {
+    const Path directory = destination / std::to_string(rank);
+    if (!exists(directory)) {
+      if (rank >= files.size()) return;
+      continue;
+    }
+    for (const Path& path : std::filesystem::directory_iterator(directory)) {
+      if (paths.contains(path) || path.filename().native().starts_with(".obt-get-")) continue;
+      throw Error(ErrorCode::kAlreadyExists,
+                  "{} exists, and is no file of this step: choose another destination, or delete it first",
+                  path.string());
+    }
+  }
+}
 
 }  // namespace
 
@@ -74,10 +98,7 @@ ExitStatus fetch_group_step(ClientSession& session, QueryParameters query, const
   query["usable"] = "true";
   Json page = session.client.get_json("/v1/groups", query);
   Json& files = page["files"];
-  for (const Json& file : files) {
-    validate_file_name(get_file_name(file));
-    check_destination(destination / format_rank_path(file), file, should_replace);
-  }
+  check_step_destination(destination, files, should_replace);
   // A failure must not leave some ranks of this step beside those of an earlier download. A repeated command
   // keeps the files that are verified.
   const Path staging_directory = destination / ".obt-get-step";
@@ -88,12 +109,14 @@ ExitStatus fetch_group_step(ClientSession& session, QueryParameters query, const
     if (!exists(get_staged_path(file)))
       download_to_path(session.client, file, get_staged_path(file), RenameMode::kNoReplace);
   }
+  check_step_destination(destination, files, should_replace);  // It may have changed during the download.
   PosixFileSystem file_system;
   std::vector<TableRow> rows;
   for (Json& file : files) {
     const Path path = destination / format_rank_path(file);
     create_directories(path.parent_path());
-    file_system.rename_path(get_staged_path(file), path, RenameMode::kReplace);
+    move_download(get_staged_path(file), path,
+                  should_replace ? RenameMode::kReplace : RenameMode::kNoReplace);
     file_system.sync_directory(path.parent_path());
     file["destination"] = path;
     rows.push_back({path, format_bytes(file["size_bytes"]), "sha256 verified"});

@@ -55,7 +55,7 @@ ExitStatus fetch_data_set(ClientSession& session, const std::string& prefix, con
     const std::string relative_path = shard["object"].get<std::string>().substr(prefix.size());
     validate_object_name(relative_path);
     const Path path = directory / relative_path;
-    if (has_shard_content(path, shard)) return;
+    if (has_shard_content(path, shard)) return discard_partial_download(path);
     if (shard["is_directory"] == true && std::filesystem::is_directory(path) &&
         equals_download(client, shard, path))
       return;
