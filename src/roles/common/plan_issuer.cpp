@@ -58,7 +58,8 @@ std::uint64_t raise_recorded_version(const KeyDirectoryAccess& keys, std::uint64
     const Bytes record =
         keys.file_system->get_status(path) ? read_whole_file(*keys.file_system, path) : Bytes();
     std::uint64_t recorded_version = 0;
-    std::from_chars(as_text(record).data(), as_text(record).data() + record.size(), recorded_version);
+    const std::string text(as_text(record));
+    std::from_chars(text.data(), text.data() + text.size(), recorded_version);
     if (recorded_version >= version) return recorded_version;
     replace_file_durably(*keys.file_system, path, as_bytes(std::to_string(version)));
   } catch (const Error& error) {

@@ -1,5 +1,6 @@
 #include "roles/common/transfer_registry.h"
 
+#include "custody/ledger/bundle_receiver.h"
 #include "custody/store/node_records.h"
 
 namespace obt {
