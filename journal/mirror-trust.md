@@ -11,3 +11,12 @@ Release 0.5.0 trusted a remembered role, a cursor and a path. Testers lost confi
 | What stops a gateway on a former store | A comparison among gateways; a receipt | A receipt of the new log `logs/moves`. Stations store it, also those of 0.5.0, and no rule has to decide which of two stores is the newer. |
 | Who knows of a detachment without the primary | Nobody; gateways; also stations | Also stations, because gateways are often lost with their store. They keep it in memory, so a restarted station is no witness instead of an outdated one. |
 | What `accept` does to a mirror that is ahead | Detach it; refuse | Refuse. Only `detach --force` gives it up, so releases never wait for a mirror that can no longer follow. |
+
+## The simulator
+
+Histories with a mirror now keep their restores, expiries and damage of the primary. They add restored, damaged and reattached mirrors, and gateways that are paused and decommissioned
+meanwhile. Groups were already drawn across satellites. If `accept` is refused, or after a restore, the operator promotes or replaces the mirror. A promotion must keep each push that was
+released with that mirror, whatever the primary has lost.
+
+Most first failures were the checker's: it took a file that an earlier restore had lost, or a deleted one whose commit had expired, for one that was never mirrored. Three were the product's, and
+have entries in bugs/. Consumers that take files are still left out, because such a file waits for `prune --vanished`, which the simulated operator does not run.

@@ -98,9 +98,6 @@ endpoint, which may differ between sites. A snapshot with the same `store` on an
 
 ## Not done
 
-- The simulator combines a mirror with no restore or expiry, and a promotion with no damage of the primary. A trial with
-  expiry stalled in 37 of 160 histories: in those that were read, the mirror had records that the accepted primary lacked,
-  so releases waited for an operator to promote it or to attach an empty one.
 - An unmirrored push of which no copy remains becomes `failed` only on its satellite's owner, which lists `file_missing` for the fleet.
 - A restore of a group's rank does not wait for closed logs. Its members can be in any log, and one silent satellite would block every first launch.
 - `archive copy` keeps its own planning of deletions for a full or damaged destination (`file_copy.cpp`). A mirror needs

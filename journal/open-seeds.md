@@ -1,7 +1,7 @@
 # Sweeps of simulator seeds
 
-The target for 0.5.0 is 100,000 fresh seeds in which each kind of failure is traced. On its code 100,000 ran, of which 13 failed. One is only partly traced, and one not at all:
-in 2200008628 a replaced mirror's first copy never ends, and `mirror_incomplete` stays listed. That history also damages a record of the primary.
+The target for 0.5.0 is 100,000 fresh seeds in which each kind of failure is traced. On its code 100,000 ran, of which 13 failed. One is only partly traced, and 2200008628
+was [traced and fixed later](bugs/lost-file-blocks-first-copy.md).
 Nearly every failure was a new kind, so expect another sweep to find kinds that are not listed here.
 
 ## Open now

@@ -286,3 +286,20 @@ def test_confirmed_restore_of_a_rank_has_its_reference_in_the_mirror(cluster):
     cluster.kill_nodes("sat-01")
     cluster.run_command("archive-1", "pull", "groups/g/1/0", "--stream=r", "--to=sat-01")
     assert list(cluster.mirror.root.glob("restores/*"))
+
+
+def test_lost_file_delays_no_first_copy_and_is_mirrored_when_it_returns(cluster):
+    cluster.configure_stores(cluster.primary)
+    cluster.run_tool("archive", "format")
+    cluster.start_nodes(*cluster.nodes)
+    file = cluster.publish_file("first")
+    cluster.wait_for_releases()
+    directory = cluster.primary.root / "objects/sat-01/s/00000001"
+    directory.rename(cluster.directory / "lost")
+    cluster.run_command("archive-1", "archive", "accept")
+    wait_for_state_on_gateways(cluster, file, "failed")
+    cluster.attach_mirror(cluster.primary, cluster.mirror)
+    wait_until(lambda: (cluster.mirror.root / "mirror/states/2").exists())  # The first copy has ended.
+    cluster.publish_file("second")
+    copy_path(cluster.directory / "lost", directory)
+    wait_until(lambda: cluster.mirror.list_file_names() == ["first", "second"])

@@ -39,6 +39,13 @@ void add_decision(LogContents& contents, const std::string& log_key, const Decis
                    is_logged_in_destination});
 }
 
+// A file whose loss the archive has logged must not keep a mirror from protecting the others.
+void allow_absence(LogContents& contents, const std::string& log_key, const Decision& decision) {
+  const auto files =
+      contents.files.find(format_decided_key(Path(log_key).filename(), decision.manifest, decision.sequence));
+  if (files != contents.files.end() && files->second.size() == 1) files->second.front().is_committed = false;
+}
+
 }  // namespace
 
 struct LogCopy::Record {
@@ -202,8 +209,13 @@ void LogCopy::add_record(const RecordLog& source_log, const Record& record, Log&
   if (log_key == kDeletionLogKey && record.original && !is_lost)
     contents_.deletions[record.index] = decode_record<DeletionRecord>(key, *bytes);
   if (!is_commit) return;
-  for (const Decision& decision : decode_record<CommitRecord>(key, *bytes).decisions)
+  const auto commit = decode_record<CommitRecord>(key, *bytes);
+  // The records before it may restate files whose deletions precede the cursor.
+  is_cursor_sufficient_ &= commit.reopened_epoch == 0;
+  for (const Decision& decision : commit.decisions) {
     add_decision(contents_, log_key, decision, /*is_committed=*/!is_lost, record.copy.has_value());
+    if (decision.is_missing && copier_.get_options().is_mirror) allow_absence(contents_, log_key, decision);
+  }
 }
 
 void LogCopy::report_gaps(const RecordLog& source_log, const Log& log) {

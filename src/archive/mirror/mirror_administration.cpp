@@ -94,7 +94,7 @@ Error make_better_mirror_error(const ArchiveConfig& config, const ObjectStore& m
 
 // Whether the primary's record has the location of a mirror that the cluster file does not name.
 bool names_other_mirror(const MirrorState& primary_state, const ArchiveConfig& config) {
-  return !primary_state.peer_store.empty() &&
+  return !primary_state.peer_store.empty() && primary_state.role != kPromoted &&
          !(config.mirror && primary_state.has_peer(config.describe_mirror()));
 }
 

@@ -9,6 +9,7 @@
 #include "archive/shards/shard_locations.h"
 #include "archive/shards/shard_names.h"
 #include "archive/status/status_text.h"
+#include "base/core/deferred_error.h"
 
 namespace obt {
 namespace {
@@ -71,19 +72,52 @@ void StoreMirror::repair_files(const std::string& node_name, const UnwrittenReco
   const auto all_keys = std::views::keys(manifests);
   std::set<std::string> keys(all_keys.begin(), all_keys.end());
   for (const std::string& key : primary_.find_absent_objects(keys)) keys.erase(key);
+  create_copier().visit_in_parallel(
+      {keys.begin(), keys.end()}, kObjectThreadCount,
+      [&](const std::string& key) { repair_file(node_name, key, manifests.at(key)); });
+}
+
+// Returns false if neither store has the whole file.
+bool StoreMirror::repair_file(const std::string& node_name, const std::string& key,
+                              const Manifest& manifest) {
+  if (has_whole_file(mirror_, key, *manifest.content)) return true;
+  if (!has_whole_file(primary_, key, *manifest.content)) return false;
+  if (is_deleted(node_name, manifest.id)) return true;
+  check_state();
   StoreCopier copier = create_copier();
-  copier.visit_in_parallel({keys.begin(), keys.end()}, kObjectThreadCount, [&](const std::string& key) {
-    const Manifest& manifest = manifests.at(key);
-    if (has_whole_file(mirror_, key, *manifest.content) ||
-        !has_whole_file(primary_, key, *manifest.content) || is_deleted(node_name, manifest.id))
-      return;
-    check_state();
-    if (const std::optional<StagedCopy> copy = stage_file(copier, key, *manifest.content))
-      copier.expose_object(*copy);
-    // Its deletion may have reached the mirror during the copy.
-    if (is_deleted(node_name, manifest.id) && !primary_.find_absent_objects({key}).empty())
-      mirror_.remove_object(key);
-  });
+  if (const std::optional<StagedCopy> copy = stage_file(copier, key, *manifest.content))
+    copier.expose_object(*copy);
+  // Its deletion may have reached the mirror during the copy.
+  if (is_deleted(node_name, manifest.id) && !primary_.find_absent_objects({key}).empty())
+    mirror_.remove_object(key);
+  return true;
+}
+
+bool StoreMirror::has_missing_files() {
+  const std::scoped_lock lock(mutex_);
+  return !missing_files_.empty();
+}
+
+void StoreMirror::copy_returned_files() {
+  std::unique_lock lock(mutex_);
+  const auto files = missing_files_;
+  lock.unlock();
+  const auto keys = std::views::keys(files);
+  const std::set<std::string> absent_keys = primary_.find_absent_objects({keys.begin(), keys.end()});
+  const std::shared_lock staging_lock(staging_mutex_);
+  DeferredError error;
+  for (const auto& entry : files) {
+    const auto& [node_name, manifest] = entry.second;
+    error.run_step([&, &node_name = node_name, &manifest = manifest] {
+      const bool is_settled =
+          absent_keys.contains(entry.first)
+              ? environment_.catalog.read_status(manifest.id).value_or(TransferStatus()).is_deleted
+              : repair_file(node_name, entry.first, manifest);
+      const std::scoped_lock files_lock(mutex_);
+      if (is_settled) missing_files_.erase(entry.first);
+    });
+  }
+  error.throw_if_set();
 }
 
 void StoreMirror::repair_shards() {

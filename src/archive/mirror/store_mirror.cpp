@@ -300,9 +300,16 @@ std::map<std::string, Manifest> StoreMirror::list_published_files(const std::str
   for (const auto& [key, record] : commits) {
     for (const Decision& decision : decode_record<CommitRecord>(key, record.value()).decisions) {
       const Manifest& manifest = decision.manifest;
-      if ((decision.kind == DecisionKind::kPublish || decision.kind == DecisionKind::kRecover) &&
-          !decision.is_missing && manifest.content && !is_supply_stream(manifest.stream))
-        manifests[format_decided_key(node_name, manifest, decision.sequence)] = manifest;
+      if ((decision.kind != DecisionKind::kPublish && decision.kind != DecisionKind::kRecover) ||
+          !manifest.content || is_supply_stream(manifest.stream))
+        continue;
+      const std::string file_key = format_decided_key(node_name, manifest, decision.sequence);
+      const std::scoped_lock lock(mutex_);
+      if (decision.is_missing) {
+        missing_files_[file_key] = {node_name, manifest};
+      } else {
+        manifests[file_key] = manifest;
+      }
     }
   }
   return manifests;

@@ -78,7 +78,8 @@ class StoreMirror {
   // Copies the log to its end, and the earlier records and files that the mirror has lost. Returns false if
   // the log waits for another.
   bool repair_log(const std::string& log_key);
-  void repair_shards();  // It includes copy_unlogged_state().
+  void copy_returned_files();  // The log records a file's loss, but not its return.
+  void repair_shards();        // It includes copy_unlogged_state().
 
   void copy_store();  // As `obt archive copy` does. Throws the first error of an object.
   // Copies the plan and the results of recompression and collection. It lists the shards only if they have
@@ -88,7 +89,8 @@ class StoreMirror {
   bool try_discard_staging();
 
   // These do not block.
-  void cancel_copies();  // Running and later calls throw.
+  void cancel_copies();      // Running and later calls throw.
+  bool has_missing_files();  // Whether copy_returned_files() has any to look for.
   void expire_foreign_record() { is_foreign_record_expired_ = true; }
   // How often the mirror has been unreadable or behind an earlier position, and so may have lost anything.
   std::uint64_t get_interruption_count() const { return interruption_count_; }
@@ -111,8 +113,9 @@ class StoreMirror {
   };
 
   static void throw_first_error(const ArchiveCopyResult& result);
-  static std::map<std::string, Manifest> list_published_files(const std::string& node_name,
-                                                              const UnwrittenRecords& commits);  // By key.
+  // By key. It adds those that `commits` record as lost to missing_files_ instead.
+  std::map<std::string, Manifest> list_published_files(const std::string& node_name,
+                                                       const UnwrittenRecords& commits);
   MirrorState check_role();
   void record_interruption();
   StoreCopier create_copier();
@@ -127,7 +130,9 @@ class StoreMirror {
   std::optional<StagedCopy> stage_file(StoreCopier& copier, const std::string& key, const Content& content);
   bool is_deleted(const std::string& node_name, const TransferId& id);
   void copy_pull_references(const UnwrittenRecords& records);
-  void repair_files(const std::string& node_name, const UnwrittenRecords& commits);  // In mirror_repair.cpp.
+  // In mirror_repair.cpp.
+  void repair_files(const std::string& node_name, const UnwrittenRecords& commits);
+  bool repair_file(const std::string& node_name, const std::string& key, const Manifest& manifest);
   // In deletion_mirroring.cpp.
   std::uint64_t copy_deletions(LogState& log, std::uint64_t first_index, const UnwrittenRecords& records);
   std::map<std::string, std::uint64_t> list_ends_to_await(const UnwrittenRecords& records);
@@ -161,9 +166,10 @@ class StoreMirror {
   std::optional<CopyCursor> cursor_;  // Of the last copy_store(), by any gateway.
   std::uint64_t copied_epoch_ = 0;
   std::set<Sha256Digest> copied_payload_digests_;
-  std::map<std::string, DamagedFile> damaged_files_;  // Of the primary, by key.
-  std::optional<KeyList> shard_change_keys_;          // When the shards were last copied.
-  bool are_shards_settled_ = false;                   // Those keys were the same at the copy before that.
+  std::map<std::string, std::pair<std::string, Manifest>> missing_files_;  // With their node names, by key.
+  std::map<std::string, DamagedFile> damaged_files_;                       // Of the primary, by key.
+  std::optional<KeyList> shard_change_keys_;  // When the shards were last copied.
+  bool are_shards_settled_ = false;           // Those keys were the same at the copy before that.
 };
 
 // The first index from `index` on that has no record. It probes keys, because the time to list a log grows

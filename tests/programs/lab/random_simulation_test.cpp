@@ -27,6 +27,22 @@ TEST_P(RandomSimulationTest, KeepsPromisesFromSeed) {
   }
 }
 
+using MirrorSimulationTest = testing::TestWithParam<std::tuple<std::string, std::string>>;
+INSTANTIATE_TEST_SUITE_P(
+    , MirrorSimulationTest,
+    testing::Combine(testing::Values("store_restore", "expired_records", "damaged_record", "prune"),
+                     testing::Values("restored_mirror", "damaged_mirror", "reattachment")),
+    [](const auto& test_info) { return std::get<0>(test_info.param) + "_" + std::get<1>(test_info.param); });
+
+TEST_P(MirrorSimulationTest, KeepsPromisesWithLostPrimaryAnd) {
+  const auto& [primary_fault, mirror_fault] = GetParam();
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    EXPECT_EQ(find_first_violation(generate_random_case(seed, {"lost_primary", primary_fault, mirror_fault})),
+              std::nullopt)
+        << "seed=" << seed;
+  }
+}
+
 using DirectedSimulationTest = testing::TestWithParam<std::string_view>;
 INSTANTIATE_TEST_SUITE_P(, DirectedSimulationTest, testing::ValuesIn(list_fault_kinds()),
                          [](const auto& test_info) { return std::string(test_info.param); });

@@ -1,5 +1,5 @@
-// Destroys the primary store or its mirror, and acts as the operator who then promotes, detaches and
-// attaches.
+// Destroys the primary store, or destroys or damages its mirror, and acts as the operator who then promotes,
+// detaches and attaches.
 #pragma once
 
 #include <deque>
@@ -17,6 +17,8 @@ class MirrorFaults {
       : context_(context), nodes_(nodes), disk_(disk), faults_(faults), publications_(publications) {}
 
   void start_mirror();  // Call it before the nodes start, once the store has the initial shards.
+  // Whether `obt archive accept` would succeed. Otherwise the operator promotes or replaces the mirror.
+  bool prepare_acceptance(std::span<const Receipt> failed_receipts);
   std::optional<std::string> find_remaining_work() const;
 
  private:
@@ -26,7 +28,12 @@ class MirrorFaults {
   void add_delay(Duration duration);
   void begin_outage(FaultType type);  // run_steps() prolongs it until outage_index_ is reset.
   void run_steps();
+  void add_outage_steps(const MirrorFault& fault);
   void add_promotion_steps(const MirrorFault& fault);
+  void add_recovery_steps();  // For a primary that has lost what its mirror has.
+  void detach_forcibly();
+  void remove_mirrored_objects(const Path& root);
+  bool has_every_gateway_noticed_outage() const;
   void add_attachment_step();
   void promote_store();
   bool replace_primary();
@@ -43,6 +50,12 @@ class MirrorFaults {
   std::size_t pending_count_ = 0;            // Of the faults whose time has not come.
   std::optional<std::size_t> outage_index_;  // Into Observation::faults, until a store works again.
   SimulatedFileSystem::Snapshot former_primary_;
+  std::map<const MirrorFault*, SimulatedFileSystem::Snapshot> backups_;  // Of the mirror.
+  std::size_t restore_count_ = 0;  // Of the primary's restores to which the operator has reacted.
+  bool is_recovery_due_ = false;
+  bool is_recovering_ = false;
+  bool is_detached_ = false;  // The mirror may have no record of that.
+  std::set<Path> lost_keys_;  // Those that the mirror has lost, until it has them again.
 };
 
 MirrorRole read_simulated_role(const SimulatedFileSystem& disk, const Path& root);  // Of the store at `root`.

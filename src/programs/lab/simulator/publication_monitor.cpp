@@ -76,17 +76,34 @@ void PublicationMonitor::audit_release(const SimulatedNode& node, const Transfer
         fmt::format("{} released its copy before {} was durable", node.get_config().name, path.string()));
   };
   if (is_primary_audited_) audit_path(file.path);
-  if (!mirror_root_.empty())
-    audit_path(mirror_root_ / file.path.lexically_relative(context_.cluster.archive.store));
+  if (mirror_root_.empty()) return;
+  audit_path(mirror_root_ / file.path.lexically_relative(context_.cluster.archive.store));
+  mirrored_pushes_[*row_index] = file;
 }
 
 void PublicationMonitor::handle_promotion(SimulatedFileSystem& store_disk) {
   is_primary_audited_ = true;
+  // No loss of the primary excuses this.
+  for (const auto& [row_index, file] : std::exchange(mirrored_pushes_, {})) {
+    if (!was_deleted(file.path) && hash_path(store_disk, file.path) != file.sha256)
+      context_.add_violation(Promise::kCustody, row_index,
+                             "the promoted mirror lacks the released " + file.path.string());
+  }
   std::vector<ObservedFile>& files = context_.observation.files;
   for (std::size_t index = files.size(); index-- > 0;) {
     const ObservedFile& file = files[index];
     if (file.direction != Direction::kPush || store_disk.take_snapshot(file.path)) continue;
-    if (was_deleted(file.path) && has_simulated_commit(store_disk, context_.cluster.archive.store, file.path))
+    // Only its commit shows that a deleted file was mirrored.
+    const bool is_deleted = was_deleted(file.path);
+    const auto is_earlier_loss = [&](const ObservedFault& fault) {
+      if (fault.node != kObjectStore || fault.start < file.time) return false;
+      return is_deleted
+                 ? fault.damaged_logs.contains(
+                       format_log_key(Direction::kPush, context_.cluster.get_node(file.node).name))
+                 : fault.type == FaultType::kFileLoss && fault.row_index == parse_transfer_name(file.name);
+    };
+    if (std::ranges::any_of(context_.observation.faults, is_earlier_loss) ||
+        (is_deleted && has_simulated_commit(store_disk, context_.cluster.archive.store, file.path)))
       continue;
     spdlog::info("the promoted store lacks {}", file.path);
     recorded_files_.erase({file.path, file.sha256});

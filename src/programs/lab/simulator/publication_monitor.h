@@ -20,9 +20,10 @@ class PublicationMonitor {
   bool was_deleted(const std::string& path) const { return deleted_paths_.contains(path); }
   void cancel_release_audits() { unaudited_pushes_.clear(); }
   void set_audited_mirror(Path root) { mirror_root_ = std::move(root); }  // Empty if none is complete.
-  void skip_primary_audits() { is_primary_audited_ = false; }             // Until handle_promotion().
+  void handle_detachment() { mirrored_pushes_.clear(); }
+  void skip_primary_audits() { is_primary_audited_ = false; }  // Until handle_promotion().
   // The checks treat the pushes that the promoted store lacks as if they had never been published.
-  // Returns their paths.
+  // Those that an earlier fault has removed stay lost.
   void handle_promotion(SimulatedFileSystem& store_disk);
   void verify_files();  // Sets ObservedFile::is_intact_at_end.
   bool was_restored(NodeId node, std::size_t row_index) const {
@@ -57,6 +58,8 @@ class PublicationMonitor {
   std::vector<PresentFile> present_files_;
   std::set<std::string> deleted_paths_;
   std::map<std::size_t, StoredPush> unaudited_pushes_;  // By row index.
+  std::map<std::size_t, StoredPush>
+      mirrored_pushes_;  // Likewise. Released with the attached, complete mirror.
   std::set<std::pair<NodeId, std::size_t>> restored_rows_;
 };
 

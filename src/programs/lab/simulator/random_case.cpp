@@ -78,7 +78,7 @@ class CaseGenerator {
     if (shares_pulls) add_holder_faults();
     if (fault_kinds.empty() && scenario_.seed % kMirrorSeedPeriod == kMirrorSeedPeriod - 1)
       add_random_mirror_faults(result_, random_);
-    if (!result_.mirror_faults.empty()) remove_primary_damage();
+    if (!result_.mirror_faults.empty()) remove_consumers();
     if (random_.draw_bool(kGroupProbability)) assign_group_ranks();
     if (random_.draw_bool(kPrefetchProbability)) add_prefetch_limits();
     return std::move(result_);
@@ -92,17 +92,8 @@ class CaseGenerator {
 
   Duration draw_time() { return draw_busy_time(scenario_, random_); }
 
-  // A primary that has lost records or files needs a new mirror, which the simulated operator does not
-  // attach. StoreFaults repairs the store at the primary's path, so it must not meet a promotion.
-  void remove_primary_damage() {
-    const bool has_promotion = std::ranges::any_of(result_.mirror_faults, [](const MirrorFault& fault) {
-      return fault.type == MirrorFaultType::kLostPrimary || fault.type == MirrorFaultType::kEarlyPromotion;
-    });
-    std::erase_if(result_.store_faults, [&](const StoreFault& fault) {
-      return fault.type != StoreFaultType::kFull &&
-             (has_promotion || fault.type == StoreFaultType::kRestore ||
-              fault.type == StoreFaultType::kExpiry);
-    });
+  // A file that is taken before it is mirrored waits for `prune --vanished`, which the operator does not run.
+  void remove_consumers() {
     std::erase_if(result_.base_faults,
                   [](const BaseFault& fault) { return fault.type == BaseFaultType::kPrunedFiles; });
   }

@@ -97,11 +97,16 @@ class FaultGenerator {
     result_.mirror_faults.push_back(
         {type, time_, random_.draw_duration(1ms, random_.draw_element<Duration>({1s, 4s, 20s}))});
     const double wipe_probability =
-        type == MirrorFaultType::kMirrorOutage ? 0 : random_.draw_element<double>({0, 0.5, 1});
+        type >= MirrorFaultType::kMirrorOutage ? 0 : random_.draw_element<double>({0, 0.5, 1});
     for (const NodeId gateway : list_nodes(scenario_, Role::kArchive)) {
       if (random_.draw_bool(wipe_probability))
         scenario_.events.push_back({time_, kWipe, gateway, random_.draw_duration(10ms, 3s)});
     }
+    // The first copy waits for a suspended gateway, so the operator decommissions it.
+    const std::vector<NodeId> gateways = list_nodes(scenario_, Role::kArchive);
+    if (gateways.size() < 2 || type == MirrorFaultType::kMirrorOutage || !random_.draw_bool(0.2)) return;
+    scenario_.events.push_back({time_, kPause, gateways.back(), random_.draw_duration(20s, 60s)});
+    result_.decommissions.push_back({gateways.front(), time_ + 12s, gateways.back()});
   }
 
   void add_base_fault() {
@@ -279,6 +284,9 @@ constexpr auto kFaultKinds = std::to_array<FaultKind>({
     {"early_promotion", 0, call_method<&FaultGenerator::add_mirror_fault, MirrorFaultType::kEarlyPromotion>},
     {"lost_mirror", 0, call_method<&FaultGenerator::add_mirror_fault, MirrorFaultType::kLostMirror>},
     {"mirror_outage", 0, call_method<&FaultGenerator::add_mirror_fault, MirrorFaultType::kMirrorOutage>},
+    {"restored_mirror", 0, call_method<&FaultGenerator::add_mirror_fault, MirrorFaultType::kRestoredMirror>},
+    {"damaged_mirror", 0, call_method<&FaultGenerator::add_mirror_fault, MirrorFaultType::kDamagedMirror>},
+    {"reattachment", 0, call_method<&FaultGenerator::add_mirror_fault, MirrorFaultType::kReattachment>},
 });
 
 void sort_events(Scenario& scenario) { std::ranges::stable_sort(scenario.events, {}, &ScenarioEvent::time); }
@@ -317,7 +325,8 @@ void add_random_mirror_faults(SimulationCase& simulation_case, SeededRandom& ran
   for (int count = random.draw_element<int>({1, 1, 2, 4}); count > 0; --count) {
     generator.set_time(draw_busy_time(simulation_case.scenario, random));
     generator.add_mirror_fault(random.draw_element<MirrorFaultType>(
-        {kLostPrimary, kLostPrimary, kEarlyPromotion, kLostMirror, kMirrorOutage}));
+        {kLostPrimary, kLostPrimary, kEarlyPromotion, kLostMirror, kMirrorOutage, kRestoredMirror,
+         kDamagedMirror, kReattachment}));
   }
   sort_events(simulation_case.scenario);
 }

@@ -237,7 +237,7 @@ class Simulation final : private NodeObserver {
   PublicationMonitor publications_{context_};
   StoreFaults store_faults_{context_, nodes_, *store_disk_, publications_};
   MirrorFaults mirror_faults_{context_, nodes_, *store_disk_, faults_, publications_};
-  ArchiveOperator archive_operator_{context_, nodes_};
+  ArchiveOperator archive_operator_{context_, nodes_, mirror_faults_};
   FleetOperator fleet_operator_{context_, nodes_};
   DrainMonitor drain_{context_, nodes_, client_, publications_};
   FileDeleter file_deleter_{context_, nodes_, client_, publications_};

@@ -70,9 +70,13 @@ enum class MirrorFaultType {
   kEarlyPromotion,  // The primary and its gateways are intact, and keep running.
   kLostMirror,
   kMirrorOutage,
+  kRestoredMirror,  // After an outage, it is as it was `duration` before that.
+  kDamagedMirror,   // It loses files and payloads during an outage.
+  kReattachment,    // It is detached, loses files and payloads, and is attached again.
 };
 inline constexpr auto kMirrorFaultNames =
-    std::to_array<std::string_view>({"lost_primary", "early_promotion", "lost_mirror", "mirror_outage"});
+    std::to_array<std::string_view>({"lost_primary", "early_promotion", "lost_mirror", "mirror_outage",
+                                     "restored_mirror", "damaged_mirror", "reattachment"});
 
 struct MirrorFault {  // It waits for the end of the previous one, and a promotion for a complete mirror.
   MirrorFaultType type = MirrorFaultType::kLostPrimary;

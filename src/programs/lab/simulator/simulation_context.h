@@ -36,6 +36,7 @@ struct SimulationContext {
   std::uint64_t excess_audit_count = 0;  // Of those that were due after the limit on audited_bytes.
   Duration progress_time{};  // Of the last stored range, release, operator action or end of a fault.
   bool is_store_mounted = true;
+  bool is_store_being_replaced = false;  // By its mirror. No other fault of the store begins meanwhile.
   std::set<Path> returned_bases;  // Directories below bases/ that a restore without lost records added.
 };
 

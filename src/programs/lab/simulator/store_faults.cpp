@@ -124,6 +124,9 @@ void StoreFaults::schedule_step(Duration time, const std::function<void()>& step
   ++pending_count_;
   context_.scheduler.schedule_at(time, [this, step] {
     --pending_count_;
+    // Steps that wait for the same second keep their order.
+    if (context_.is_store_being_replaced)
+      return schedule_step(std::chrono::floor<std::chrono::seconds>(context_.get_time()) + 1s, step);
     context_.get_time() < mount_time_ ? schedule_step(mount_time_, step) : step();
   });
 }
@@ -243,12 +246,17 @@ void StoreFaults::damage_record(Duration duration) {
   const auto repair = [=, this, damaged_sha256 = hash_path(disk_, path)] {
     if (hash_path(disk_, path) == damaged_sha256) disk_.restore_snapshot(intact_record, path);
   };
-  schedule_step(start + duration, [=, this, removal_count = removal_count_] {
+  schedule_step(start + duration, [=, this, removal_count = count_removals()] {
     completed_repairs_.emplace_back(repair)();
-    if (hash_path(disk_, path).value_or(*intact_sha256) != intact_sha256 && removal_count == removal_count_)
+    if (hash_path(disk_, path).value_or(*intact_sha256) != intact_sha256 && removal_count == count_removals())
       context_.add_violation(Promise::kIntegrity, std::nullopt,
                              "a gateway has rewritten the damaged record " + path.string());
   });
+}
+
+std::size_t StoreFaults::count_removals() const {
+  return removal_count_ +
+         std::ranges::count(context_.observation.faults, FaultType::kPromotion, &ObservedFault::type);
 }
 
 void StoreFaults::fill_store(Duration duration) {

@@ -30,6 +30,7 @@ class StoreFaults {
   void remove_shards(Duration duration);
   void damage_record(Duration duration);
   void fill_store(Duration duration);
+  std::size_t count_removals() const;  // Including promotions.
 
   struct Backup {
     Duration time{};

@@ -62,7 +62,7 @@ MirrorDriver::MirrorDriver(const RoleServices& services, std::shared_ptr<Guarded
 std::shared_ptr<StoreMirror> MirrorDriver::get_required_mirror() const {
   const MirrorState state = supervisor_.get_primary_state();
   if (state.role == MirrorRole::kSuperseded) throw make_mirror_error(state, "it was promoted");
-  if (!state.requires_mirror()) return nullptr;
+  if (!supervisor_.requires_mirror()) return nullptr;
   if (const std::optional<std::string> outage = supervisor_.find_outage())
     throw make_mirror_error(state, *outage);
   const std::shared_ptr<StoreMirror>& mirror = supervisor_.get_mirror();

@@ -28,7 +28,9 @@ class MirrorDriver {
                const SummaryTable& summaries, PullLogLookup get_pull_log_key);
 
   // Whether confirmations wait for a mirror. Ask only after the primary has what is to be confirmed.
-  bool is_required() const { return supervisor_.get_primary_state().forbids_unmirrored_confirmation(); }
+  bool is_required() const {
+    return supervisor_.requires_mirror() || supervisor_.get_primary_state().role == MirrorRole::kSuperseded;
+  }
   // Null unless is_required(). Throws kUnavailable with the cause while that mirror is known to be down.
   std::shared_ptr<StoreMirror> get_required_mirror() const;
 

@@ -18,6 +18,11 @@ void MirrorRepairer::start_due_repairs(const std::shared_ptr<StoreMirror>& mirro
   const bool is_new_mirror = std::exchange(mirror_, mirror) != mirror;
   if (!is_new_mirror && (is_running_ || now < next_start_time_)) return;
   const std::uint64_t interruption_count = mirror->get_interruption_count();
+  // A whole copy brings a new epoch, and only a repair notes which files its records name as missing.
+  if (const std::uint64_t epoch = primary_->find_log_registry()->get_epoch()->number;
+      std::exchange(epoch_, epoch) != epoch)
+    progress_ = {};
+  for (const std::string& log_key : scope.other_logs) progress_.repaired_logs.erase(log_key);
   if (std::exchange(interruption_count_, interruption_count) != interruption_count || is_new_mirror) {
     progress_ = {};
     is_finished_ = false;
@@ -26,7 +31,7 @@ void MirrorRepairer::start_due_repairs(const std::shared_ptr<StoreMirror>& mirro
     return std::ranges::includes(progress.repaired_logs, scope.own_logs) &&
            (progress.has_repaired_remainder || !scope.is_coordinator);
   };
-  is_running_ = !is_complete(progress_);
+  is_running_ = !is_complete(progress_) || mirror->has_missing_files();
   if (!is_running_ || is_new_mirror) error_.reset();
   if (!is_running_) {
     is_finished_ = true;
@@ -80,6 +85,7 @@ void MirrorRepairer::run_repairs(StoreMirror& mirror, ObjectStore& primary, cons
     });
     progress.has_repaired_remainder = std::ranges::includes(progress.repaired_logs, log_keys);
   }
+  error.run_step([&] { mirror.copy_returned_files(); });
   error.throw_if_set();
 }
 

@@ -37,6 +37,7 @@ class MirrorRepairer {
   const std::shared_ptr<GuardedStore> primary_;
   std::shared_ptr<StoreMirror> mirror_;   // The remaining members are for this one.
   std::uint64_t interruption_count_ = 0;  // When progress_ began.
+  std::uint64_t epoch_ = 0;               // Likewise.
   Progress progress_;
   bool is_running_ = false;
   bool is_finished_ = false;  // Since that interruption.

@@ -99,6 +99,12 @@ void MirrorSupervisor::open_mirror() {
   }
 }
 
+bool MirrorSupervisor::requires_mirror() const {
+  const MirrorState state = get_primary_state();
+  return state.requires_mirror() || (state.role == MirrorRole::kFilling && mirror_ &&
+                                     (last_poll_.is_complete || (!has_polled_ && !find_outage())));
+}
+
 bool MirrorSupervisor::is_coordinator() const {
   return std::ranges::none_of(peers_.get_open_gateways(), [this](NodeId gateway) {
     return peers_.can_publish(gateway) && (gateway < context_.self || !peers_.can_publish(context_.self));
@@ -138,7 +144,8 @@ void MirrorSupervisor::start_poll() {
     mirror_->expire_foreign_record();
   }
   const auto result =
-      std::make_shared<PollResult>(PollResult{.has_acknowledged = last_poll_.has_acknowledged,
+      std::make_shared<PollResult>(PollResult{.is_complete = last_poll_.is_complete,
+                                              .has_acknowledged = last_poll_.has_acknowledged,
                                               .has_cleaned = !std::exchange(is_cleanup_due_, false)});
   // The mirror of a primary that was rolled back is the better copy, until an operator accepts that primary.
   const bool can_confirm = monitor_.get_failed_receipts().empty();
@@ -147,6 +154,7 @@ void MirrorSupervisor::start_poll() {
       [this, mirror = mirror_, can_confirm, result] { poll_mirror(*mirror, can_confirm, *result); },
       [this, mirror = mirror_, result](const std::optional<Error>& error) {
         poll_start_time_.reset();
+        has_polled_ = true;
         if (mirror != mirror_) return;
         if (error) result->outage = error->what();
         result->has_foreign_record = error && error->get_code() == ErrorCode::kAlreadyExists;
@@ -164,7 +172,11 @@ void MirrorSupervisor::poll_mirror(StoreMirror& mirror, bool can_confirm, PollRe
   }
   try {
     result.mirror_state = mirror.check_state();
-  } catch (const Error&) {
+    result.is_complete = result.mirror_state->role == MirrorRole::kComplete;
+  } catch (const Error& error) {
+    // Only a mirror that follows this primary is compared with it.
+    if (error.get_code() == ErrorCode::kAlreadyExists)
+      result.is_complete = mirror.read_state().role == MirrorRole::kComplete;
     // Another store may be at the primary's location by now.
     if (!mirror.is_promoted() || MirrorStateLog().read_state(*primary_) != primary_state) throw;
     primary_states_.change_role(primary_->get_unguarded_store(), primary_state, MirrorRole::kSuperseded);
@@ -249,6 +261,8 @@ void MirrorSupervisor::submit_pass(std::function<void(StoreMirror&)> work,
        start_time = context_.get_time()](const std::optional<Error>& error) {
         is_pass_running_ = false;
         if (mirror != mirror_) return;
+        if (error && (!pass_error_ || std::string_view(error->what()) != pass_error_->what()))
+          spdlog::warn("event=mirror_copy_failed cause={}", error->what());
         pass_error_ = error;
         if (!error) return handle_success();
         is_cleanup_due_ = true;

@@ -21,6 +21,9 @@ class MirrorSupervisor {
   // Null unless the cluster file names a mirror.
   const std::shared_ptr<StoreMirror>& get_mirror() const { return mirror_; }
   MirrorState get_primary_state() const { return primary_states_.get_state(); }
+  // Whether confirmations wait for the mirror. A primary that was restored to the time of a first copy has
+  // the role kFilling beside a complete mirror, so that role counts only once the mirror was polled.
+  bool requires_mirror() const;
   // The gateway that copies what belongs to no orbital node.
   bool is_coordinator() const;
   // Why the attached mirror cannot be used, as of the last poll.
@@ -33,6 +36,7 @@ class MirrorSupervisor {
     std::optional<MirrorState> mirror_state;
     std::optional<std::string> outage;
     bool has_foreign_record = false;
+    bool is_complete = false;  // Also if it cannot be used.
     bool lacks_epoch = false;
     bool has_acknowledged = false;
     bool has_cleaned = false;
@@ -66,6 +70,7 @@ class MirrorSupervisor {
   std::optional<MonotonicTime> poll_start_time_;  // While a poll runs.
   std::optional<MonotonicTime> last_poll_time_;
   MonotonicTime next_history_check_time_;
+  bool has_polled_ = false;  // Any mirror, since the start.
   bool is_cleanup_due_ = true;
   bool is_pass_running_ = false;
   MonotonicTime next_pass_time_;
