@@ -19,9 +19,9 @@ hook_times_s = []
 def add_timer(owner, name):
     function = getattr(owner, name)
 
-    def run_timed(*arguments):
+    def run_timed(*arguments, **options):
         start_time = time.monotonic()
-        result = function(*arguments)
+        result = function(*arguments, **options)
         hook_times_s.append(time.monotonic() - start_time)
         return result
 

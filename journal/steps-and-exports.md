@@ -43,3 +43,17 @@ disk that still lacks a file withholds only its own rank, which keeps the step i
 
 A new job's first save has no baseline. Files of an unknown format are compared only by name and size. An optimizer step inside `torch.compile()` is not seen,
 so such a job is judged like one without `torch.optim`.
+
+## Cost
+
+`benchmarks/hook_cost.py`: 4 GB from two ranks, four cores, at a load average of about 60 from other work. The hook and the push alternate.
+
+| Case | Hook, s | `obt push`, s | Ratio |
+|---|---|---|---|
+| DCP, new name | 0.168, 0.127, 0.098 | 4.45, 5.75, 5.31 | 3.8%, 2.2%, 1.8% |
+| Lightning, reused name, node down | 0.054, 0.090, 0.085 | 4.11, 6.24, 6.01 | 1.3%, 1.4%, 1.4% |
+| DCP, reused name, node down | 0.099 | 6.26 | 1.6% |
+| `torch.save()` to a reused name, node down | 4.45 | 8.10 | 55% |
+
+[Earlier runs](python-hooks.md) had 0.04 to 0.08 s for the first three, and the same copy in the last. The hook's time is mostly fixed, so at 200 MB it was 13% to 24% of a push.
+Not measured: a job's own large files in a DCP directory, which are now always copied.
