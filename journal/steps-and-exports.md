@@ -38,6 +38,8 @@ disk that still lacks a file withholds only its own rank, which keeps the step i
 - I compared the name after a rename with the next temporary name, so `step-4.tmp` looked unrelated to `step-2`.
 - A file that only the first checkpoint has made the second an export. The commit is now confirmed at the next save, unless a thread of the job may still write
   that file, or the job normally writes it late.
+- A random sample of the generated jobs found two more faults. The stale late file of a killed save failed the restart's first save to that directory. And a
+  nested save that only rank 0 renamed became a step without the other satellite's files; that now fails.
 
 ## Limits
 

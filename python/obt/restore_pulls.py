@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from .client import EXIT_TIMEOUT, Client, CommandError, ObtError, Transfer, print_message
+from .committer import WEIGHTS_ONLY_PREFIX
 from .connection import RESTART_TIMEOUT_S
 from .history import StepLabel
 from .settings import get_settings
@@ -79,6 +80,8 @@ class RestorePulls:
 
     def wait_for_pushes(self) -> None:
         for push in self._list_transfers(get_settings().stream, "push", _PENDING_STATES):
+            if push["name"].startswith(WEIGHTS_ONLY_PREFIX):
+                continue
             print_message(f"waiting for the push of {push['name']}, which needs a contact")
             try:
                 self._client.wait(push["id"])

@@ -141,6 +141,8 @@ class Save:
         if not self._should_commit:
             return
         reports = self.ranks.gather_values((self.scheduler is not None, self.outside_paths))
+        if any(paths for _, paths in reports):
+            self._check_outside_paths()
         if not any(has_scheduler for has_scheduler, _ in reports):
             self._commit_files(self.ranks, self._disks)
         elif self.scheduler and self._rank == 0:
@@ -149,6 +151,16 @@ class Save:
             for path in sorted(set().union(*(paths for _, paths in reports))):
                 if not any(path.is_relative_to(other) for other in self.outside_paths - {path}):
                     commit_export(path, should_wait=False)
+
+    def _check_outside_paths(self) -> None:
+        """A nested save that the job has moved into the checkpoint must be moved on every disk."""
+        reports = self.ranks.gather_values({(path.name, path.exists()) for path in self.outside_paths})
+        entries = set().union(*reports)
+        if names := sorted(name for name, exists in entries if exists and (name, False) in entries):
+            raise ObtError(
+                f"cannot commit {self.path}: the job has renamed {', '.join(names)} on only some of its "
+                "disks; rename it on each disk, inside the `with` block"
+            )
 
     def is_replaced_by_writer(self, name: str) -> bool:
         """Whether the writer gives `name` a new inode, so that it cannot overwrite the outbox's link."""
@@ -240,6 +252,8 @@ class Save:
         files = {name: self._files_after[name] for name in names}
         if baseline and self.can_be_continued:
             files = baseline.select_current_files(files)
+            if len(self._disks) == 1:  # The job has yet to write the others, so their versions do not matter.
+                launch_names = launch_names | (names - files.keys())
         return _DiskReport(
             read_contents(self.path, files),
             self._hash_old_files(launch_names) if is_member else set(),

@@ -138,6 +138,21 @@ def test_save_fails_if_a_rank_dies_during_its_commit(fleet, tmp_path):
     wait_until(lambda: list_steps(fleet) == [(0, 1, [1])])
 
 
+def test_save_fails_if_only_one_disk_renames_a_nested_save(fleet, tmp_path):
+    script = tmp_path / "job.py"
+    script.write_text(
+        "import obt, os, torch, torch.distributed as dist, torch.distributed.checkpoint as dcp\n"
+        "dist.init_process_group('gloo')\n"
+        "with obt.checkpoint('step-1'):\n"
+        "    dcp.save({f'rank{dist.get_rank()}': torch.ones(1)}, checkpoint_id='step-1.tmp')\n"
+        "    if dist.get_rank() == 0:\n"
+        "        os.rename('step-1.tmp', 'step-1')\n"
+    )
+    for rank in start_job(fleet, ["sat-01", "sat-02"], script):
+        assert "renamed step-1.tmp on only some of its disks" in rank.wait(expected_status=1)
+    assert fleet.list_archive(stream="run7") == []
+
+
 def test_restore_fails_if_a_rank_dies_during_its_wait_for_a_contact(fleet, tmp_path):
     script = tmp_path / "job.py"
     script.write_text("import obt, torch\ntorch.distributed.init_process_group('gloo')\nobt.restore()\n")

@@ -92,7 +92,8 @@ def save_step(model, optimizer, step):
         with obt.checkpoint(path):
             write_state(state, f"{path}.tmp")
             write_progress(f"{path}.tmp", step)
-            if RANK == 0:
+            wait_for_ranks()
+            if os.environ.get("LOCAL_RANK", "0") == "0":
                 os.rename(f"{path}.tmp", path)
     elif CASE.layout == "parts":
         write_state({"model": state["model"], "step": step}, f"{path}/model")
