@@ -65,6 +65,8 @@ The benchmark above, directory store, 4 cores of a machine with a load of 55, on
 | safetensors | 0.29; 0.32 | 0.49; 0.57 | 0.22 to 0.31 |
 | `dcp.load` | 0.52; 1.57 | 0.63; 1.75 | 0.22 to 0.98 |
 
+From S3, at a load of 120, the copies went from 1.12 and 1.14 to 0.61 and 0.87, `torch.load` from 0.95 and 1.15 to 1.36 and 1.57, and `dcp.load` from 0.78 and 2.14 to 1.57 and 2.81.
+
 The worst case is not in that table: a read of one header costs the whole member, or the whole directory if that has no spans, and each rank of a resharded load pays it for every file that it touches.
 
 ## The program's start

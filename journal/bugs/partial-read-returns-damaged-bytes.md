@@ -13,4 +13,4 @@ destination only afterwards.
 **Cost.** A partial read first fetches the whole member. `torch.load` of 256 MiB took 0.54 s instead of 0.23 s, and a copy 0.30 s instead of 0.45 s.
 
 **Test.** `test_no_read_returns_a_damaged_byte` in `tests/python/test_filesystem.py`. An older test asserted that the start of a damaged file could be
-read; that assertion is gone. `obt get SELECTOR -` still reports damage only after its last byte, with status 1.
+read; that assertion is gone.

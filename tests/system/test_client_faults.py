@@ -310,4 +310,4 @@ def test_download_of_a_shard_that_is_replaced_mixes_no_versions(
     with start_faulty_proxy(cluster, "archive-1", select_fault) as run:
         result = run("get", f"shards/{selector}", destination, cwd=tmp_path, expected_status=int(must_fail))
     content = result.stdout if destination == "-" else (tmp_path / "a").read_text()
-    assert (content, "was replaced" in result.stderr) == (("old", True) if must_fail else ("newnew", False))
+    assert (content, "was replaced" in result.stderr) == (("", True) if must_fail else ("newnew", False))

@@ -149,6 +149,24 @@ def test_repeated_get_of_a_prefix_removes_what_a_killed_one_has_left(cluster, tm
     assert read_tree(tmp_path / "copy") == read_tree(source)
 
 
+@pytest.mark.parametrize("size_bytes", [1000, 60_000_000])
+@pytest.mark.parametrize("options", [(), ("--member", "model")])
+def test_standard_output_gets_no_damaged_byte(cluster, tmp_path, size_bytes, options):
+    source = write_random_file(tmp_path / "step/model", size_bytes)
+    push = push_path(cluster, source.parent if options else source, "--wait")
+    arguments, content = (push["id"], "-", *options), source.read_bytes()
+    assert run_get(cluster, *arguments, text=False).stdout == content
+    with cluster.start_command("archive-1", "get", *arguments, text=False, bufsize=0) as process:
+        output = process.stdout.read(1)
+        with open(Path(push["path"], *options[1:]), "r+b") as file:
+            file.seek(size_bytes - 1)
+            file.write(bytes([content[-1] ^ 1]))
+        output += process.stdout.read()
+    # The node may have read the last byte before its change.
+    assert content.startswith(output) and (process.returncode == 0) == (output == content)
+    assert run_get(cluster, *arguments, text=False, expected_status=1).stdout == b""
+
+
 def test_unusable_standard_streams_give_an_exit_status(cluster, tmp_path):
     def run_redirected(redirection, node, *arguments):
         command = [OBT, *arguments, "--cluster", cluster.cluster_file, "--node", node]
@@ -211,7 +229,13 @@ def test_tree_follower_survives_a_reader_that_removes_links_and_directories(clus
                 (tree / name).unlink(missing_ok=True)
                 with contextlib.suppress(OSError):
                     (tree / name).parent.rmdir()
-                time.sleep(0.01)  # The removals overlap several updates.
+                # These make each update's listing outdated.
+                own_links = [tree / f"reader-{index}" for index in range(100)]
+                for link in own_links:
+                    link.symlink_to(name)
+                for link in own_links:
+                    link.unlink()
+                time.sleep(0.005)
             write_random_file(tmp_path / "last", 10)
             cluster.run_command("archive-1", "put", tmp_path / "last", "more/last")
             cluster.run_command("sat-01", "pull", "more/", "--stream", "data", "--wait")

@@ -17,6 +17,7 @@
 #include "programs/cli/download_files.h"
 #include "programs/cli/standard_output.h"
 #include "programs/cli/text_format.h"
+#include "programs/cli/verified_output.h"
 
 namespace obt {
 namespace {
@@ -355,14 +356,14 @@ void check_destination(const Path& destination, const Json& file, bool should_re
 ExitStatus fetch_file(ClientSession& session, Json file, const std::string& name, const Path& target,
                       bool should_replace) {
   const Json fetched = file.value("member", file);
-  if (target == "-" && file.contains("member")) {
-    receive_member(session.client, file, fetched, write_standard_output, [] { return false; });
-    return ExitStatus::kSuccess;
-  }
   if (target == "-") {
-    Download download(session.client, file, write_standard_output);
-    download.fetch_remainder([] { return false; });
-    download.check_digest();
+    write_verified_output([&](const ByteSink& sink) {
+      if (file.contains("member"))
+        return receive_member(session.client, file, fetched, sink, [] { return false; });
+      Download download(session.client, file, sink);
+      download.fetch_remainder([] { return false; });
+      download.check_digest();
+    });
     return ExitStatus::kSuccess;
   }
   validate_file_name(name);

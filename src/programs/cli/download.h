@@ -19,7 +19,7 @@ bool equals_download(ApiClient& client, const Json& transfer, const Path& direct
 // Throws kAlreadyExists unless download_to_path() may write `destination`.
 void check_destination(const Path& destination, const Json& file, bool should_replace);
 // `obt get` for one file. `target` is its new path, a directory that receives it as `name`, or "-". Standard
-// output gets a directory as its tar archive, and the call throws after the last byte if the hash differs.
+// output gets a directory as its tar archive, and no byte before it is verified.
 ExitStatus fetch_file(ClientSession& session, Json file, const std::string& name, const Path& target,
                       bool should_replace);
 inline std::string format_members_path(const std::string& id) { return "/v1/transfers/" + id + "/members"; }
