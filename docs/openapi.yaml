@@ -275,7 +275,7 @@ paths:
         - $ref: "#/components/parameters/node_filter"
         - $ref: "#/components/parameters/stream_filter"
         - *group
-        - &step {name: step, in: query, schema: {type: string, example: latest}, description: "`latest`, NUMBER or NUMBER@RUN_ID."}
+        - &step {name: step, in: query, schema: {type: string, example: latest}, description: "`latest`, NUMBER, NUMBER@RUN_ID, or the end of a step's `path`."}
         - {name: keep, in: query, schema: {type: integer, default: 1}, description: "The newest files of each stream, and complete steps of each group, to keep."}
         - {name: older_than, in: query, schema: {type: string, example: 30d}, description: It needs a unit.}
         - {name: vanished, in: query, schema: {type: boolean}, description: Record the files that the store lacks as deleted.}
@@ -606,7 +606,7 @@ components:
         history_id: {type: string}
         lineage: {type: string}
         rank_count: {type: integer}
-        path: {type: string, description: It selects this run's step.}
+        path: {type: string, description: It selects only this step.}
         state: {type: string, enum: [complete, incomplete, conflict]}
         size_bytes: {type: integer, format: int64}
         awaited_ranks: {type: array, items: {type: integer}}

@@ -23,7 +23,6 @@ because any change of timing can hide it. Replay one with `--seeds 1..100`.
 | `lists the false problem stream_awaits_manifests` | `abandonment_without_manifest`, 200012667 | **Checker.** A push is abandoned on the ground before its manifest and its predecessor's have arrived. The gateway cannot name that predecessor, so the stream does await manifests, until the next pass. The checker allows this problem only after a disk loss. |
 | `has sha256=..., but its source has ...` | `unanswered_request_with_clock_ahead`, 200007637 | **Checker.** Both files are right. A gateway whose clock is 59 s ahead logs a data set's request and crashes before its reply. The shard is replaced, and the retry is a second transfer. `select_expected_digest` dates the first by its id or its first trace event, and both follow the replacement. |
 | `signalled custody of ..., which it does not hold durably` | `local_copy_precedes_power_loss`, 2700000810 | **Checker.** A station copies ranges between two pulls of one payload, and loses power 4 ms before the `stored` event. It recovers them, and the audit of its disk finds them intact. `CopyTracker` allows recovered ranges only after a `sent` or `stored` event. **With `which a power loss at that moment destroys` beside it, the message is a real fault.** |
-| The same | `neighbor_range_precedes_power_loss`, 2700003318, partly minimized; also 2700005074, not minimized | **Checker.** The same cause. A satellite loses power just before the `stored` event of a range from a neighbor, which has no `sent` event either. |
 | `released its copy of a transfer that is neither visible nor abandoned` | `unmirrored_push_loses_every_copy`, 1115002804 | **Checker.** A promoted mirror lacks a push, its spilled ranges were in the primary, and its satellite loses its disk. It is `failed` as missing, within `destroyed_copies`. The checker treats it as never published. **The same message is a real loss if the release preceded the promotion**, as in 119002428 below. |
 | `became visible before row N was visible or abandoned`, of a pull | `forgotten_pull_returns_with_disk`, 120001395 | **Checker.** A pull is lost with its disk, and its stream continues. The store and the gateway forget the later pull, and the first disk returns. That is `forgotten_fact`. |
 | The same, of a push | `forgotten_abandonment`, 123003350 | **Checker.** A push is abandoned, and its successor appears. The records expire, the gateway is wiped and the satellite is rolled back, so both are published again, in order. That is `forgotten_fact`. |

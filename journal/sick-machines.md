@@ -67,7 +67,7 @@ partition ends, and the idle link resends. That is the price of not waiting for 
 
 **A fifth:** that signals arrive in order. `ArchiveOutageCausesNoResendAroundAnUnconfiguredThinBackhaul` failed for 8 of 32 seeds. We suspected the station's measurement, but a print showed that it never
 reported itself slow. A signal that it had posted during the outage reached the orbital node up to 17 s after the outage, and replaced newer ones. Outdated signals are now ignored. Seeds 18, 57, 61 and 63
-of 80 still fail, and were not traced.
+of 80 still failed, until [outdated replies](bugs/stale-reply-starts-bypass.md) were ignored too.
 
 `benchmarks/fault_latency.py --mode run`, once on an idle machine: a killed or paused station adds 1.6 and 2.1 s to the p99, and a gateway at most 0.6 s. A station that stops for 4.5 s in every 5 adds **3.4 s**
 (simulated: 3.1; target: 3). A likely cause is that a station counts as cut off only after 3 s of silence on the ground, which keeps a restart from causing a resend.

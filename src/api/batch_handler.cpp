@@ -4,6 +4,7 @@
 #include "api/submission_steps.h"
 #include "base/core/parallel_jobs.h"
 #include "format/content/containers/input_stream.h"
+#include "format/content/tar_unpacker.h"
 #include "format/manifest/push_names.h"
 #include "roles/common/idempotency_keys.h"
 
@@ -218,7 +219,10 @@ bool submit_first_item(const ApiCall& call, std::span<const BatchItem> items, Re
   }
   const std::shared_ptr<PushWriter> writer = replies.begun_pushes.front();
   replies.begun_pushes.pop_front();
-  cancel_push_on_error(call, writer, [&] { writer->write_file(create_memory_source(*item.content)); });
+  cancel_push_on_error(call, writer, [&] {
+    const ByteSource source = create_memory_source(*item.content);
+    writer->write_file(item.submission.is_directory ? validate_tar_stream(source) : source);
+  });
   replies.written_pushes.push_back(writer);
   return may_miss_deadline(item.submission) || !writer->get_storage_error().empty();
 }

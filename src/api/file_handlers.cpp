@@ -265,6 +265,30 @@ void record_inbox_deletions(const ApiCall& call, std::span<const TransferStatus>
     call.node.run_on_engine([&](Engine& engine) { engine.get_catalog().record_inbox_deletions(files); });
 }
 
+// A file that a restore or a promotion has lost is absent too, but a satellite may still send it again. Only
+// a gateway that has compared the logs of the store's epoch can tell them apart.
+void visit_deliberately_vanished_files(const ApiCall& call, const CatalogQuery& query,
+                                       const ExpiredFileVisitor& visitor) {
+  const PublishedFiles published_files = call.get_published_files();
+  if (query.direction != Direction::kPush)
+    return published_files.visit_vanished_files(query, [&](const auto& files) { visitor(files, {}); });
+  const std::shared_ptr<ObjectStore> store = call.node.open_file_store();
+  const std::uint64_t epoch = store->find_log_registry()->get_epoch()->number;
+  call.wait_until_caught_up();
+  const Catalog& catalog = call.node.get_catalog();
+  const auto confirm_epoch = [&] {
+    if (read_epoch_number(*store) != epoch)
+      throw Error(ErrorCode::kUnavailable, "the archive has begun a new epoch: repeat the command");
+  };
+  published_files.visit_vanished_files(query, [&](std::vector<TransferStatus> files) {
+    // The database may be behind the catalog's memory.
+    std::erase_if(files, [&](const TransferStatus& file) {
+      return catalog.find_status(file.id).value_or(file).is_missing;
+    });
+    if (!files.empty()) visitor(std::move(files), {confirm_epoch});
+  });
+}
+
 }  // namespace
 
 HttpResponse list_files(const ApiCall& call) {
@@ -373,7 +397,6 @@ HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& fi
 }
 
 HttpResponse prune_files(const ApiCall& call) {
-  reject_empty_parameter(call.request.target);
   const bool selects_vanished = get_boolean_parameter(call.query, "vanished");
   if ((call.query.contains("keep") || call.query.contains("older_than")) == selects_vanished)
     throw Error(ErrorCode::kInvalidArgument,
@@ -386,13 +409,16 @@ HttpResponse prune_files(const ApiCall& call) {
                 "step needs group, which needs an archive node and excludes vanished");
   RetentionRule rule;
   rule.kept_count = get_integer_parameter(call.query, "keep", rule.kept_count);
-  if (call.query.contains("older_than"))
-    rule.published_before = call.get_snapshot().time - parse_parameter(call.query, "older_than", parse_age);
+  rule.published_before = call.find_expiry_cutoff();
   const bool is_dry_run = get_boolean_parameter(call.query, "dry_run");
   if (!is_dry_run) call.check_mirror();
   const std::uint64_t rebuild_count = call.node.get_catalog().get_rebuild_count();
   call.wait_until_caught_up(/*ends_if_store_is_full=*/!selects_vanished);
   const CatalogQuery query = parse_file_query(call);
+  if (!is_dry_run) {
+    call.wait_for_current_store(selects_vanished ? &DeletionClearance::store_doubt
+                                                 : &DeletionClearance::severe_store_doubt);
+  }
   // It must work on a full disk too, and an outdated catalog makes it keep more files, never fewer.
   refresh_catalog(call, query);
   const PublishedFiles published_files = call.get_published_files();
@@ -401,16 +427,17 @@ HttpResponse prune_files(const ApiCall& call) {
   std::uint64_t size_bytes = 0;
   DeferredError deletion_error;
   // NOLINTNEXTLINE(performance-unnecessary-value-param): it changes and moves the files.
-  const auto delete_batch = [&](
-                                std::vector<TransferStatus> files,
-                                const BlockingJob& confirm_kept_files = [] {}) {
+  const auto delete_batch = [&](std::vector<TransferStatus> files, const DeletionCondition& condition) {
     require_connection(call);
     call.node.get_catalog().check_rebuild_count(rebuild_count);
     if (!is_dry_run) {
-      deletion_error.run_step([&] {
+      const bool is_finished = deletion_error.run_step([&] {
         published_files.delete_unpulled_files(
-            files, selects_vanished ? DeletionKind::kVanished : DeletionKind::kRemoval, confirm_kept_files);
+            files, selects_vanished ? DeletionKind::kVanished : DeletionKind::kRemoval, condition);
         record_inbox_deletions(call, files);
+      });
+      std::erase_if(files, [&](const TransferStatus& file) {
+        return !is_finished && !call.node.get_catalog().has_deletion(file.id);
       });
     }
     std::set<std::string> keys;  // Two pushes can share one file.
@@ -426,12 +453,10 @@ HttpResponse prune_files(const ApiCall& call) {
     if (++damaged_count <= kDefaultPageSize)
       damaged_files.push_back({{"id", file.id}, {"path", file.path}, {"reason", reason}});
   };
-  if (selects_vanished) {
-    published_files.visit_vanished_files(query, delete_batch);
-  } else {
+  const auto delete_selected_files = [&] {
+    if (selects_vanished) return visit_deliberately_vanished_files(call, query, delete_batch);
     const RetentionOptions options{.check_cancellation = [&] { require_connection(call); },
                                    .report_damage = report_damage,
-                                   .is_mirrored = std::bind_front(&ApiCall::has_mirrored_file, &call),
                                    .thread_count = kRetentionThreadCount};
     const bool was_catalog_full = !can_write_catalog(call.node.get_catalog());
     const auto delete_expired_files = [&] {
@@ -444,10 +469,17 @@ HttpResponse prune_files(const ApiCall& call) {
       damaged_count = 0;
       delete_expired_files();
     }
+  };
+  try {
+    delete_selected_files();
+    deletion_error.throw_if_set();
+    if (!is_dry_run) call.confirm_mirrored_deletions();
+    call.node.get_catalog().check_rebuild_count(rebuild_count);
+  } catch (const Error& error) {
+    std::vector<std::string> paths;
+    std::ranges::transform(listed_files, std::back_inserter(paths), &TransferStatus::path);
+    throw explain_partial_deletion(error, paths, is_dry_run ? 0 : file_count);
   }
-  deletion_error.throw_if_set();
-  if (!is_dry_run) call.confirm_mirrored_deletions();
-  call.node.get_catalog().check_rebuild_count(rebuild_count);
   JsonWriter document;
   if (rule.published_before) document.add_field("published_before", rule.published_before);
   document.add_field("dry_run", is_dry_run);

@@ -84,7 +84,11 @@ std::vector<TransferStatus> list_step_members(std::span<const GroupStep> steps) 
 
 HttpResponse make_step_listing(const ApiCall& call, JsonWriter document, std::span<const GroupStep> steps,
                                std::vector<TransferStatus> files) {
-  document.add_field("steps", describe_steps(steps));
+  Json documents = describe_steps(steps);
+  const PublishedFiles published_files = call.get_published_files();
+  for (std::size_t index = 0; index < steps.size(); ++index)
+    documents[index]["path"] = published_files.format_unique_step_path(steps[index].get_label());
+  document.add_field("steps", documents);
   call.erase_uncovered_transfers(files);
   return make_listing_response(
       std::move(document), "files", std::move(files),

@@ -29,13 +29,16 @@ struct ApiCall {
   // ends_if_store_is_full, and must then tolerate an incomplete catalog.
   void wait_until_caught_up(bool ends_if_store_is_full = false,
                             bool NodeSnapshot::*sufficient_state = nullptr) const;
+  // In deletion_steps.cpp. Both wait for the DeletionClearance of an archive node, and throw kUnavailable
+  // after a timeout. The second returns the time before which files have the age of `older_than`.
+  void wait_for_current_store(std::string DeletionClearance::*doubt) const;
+  std::optional<WallTime> find_expiry_cutoff() const;
   // Call the first before a change of the store, and the others before its reply. They do nothing without a
   // mirror, and throw kUnavailable if it fails.
   void check_mirror() const;
   void confirm_mirrored_deletions() const;
   void confirm_mirrored_shards(const std::vector<std::string>& objects) const;
   void confirm_mirrored_shard_deletions(const std::string& prefix) const;  // Also those of earlier calls.
-  bool has_mirrored_file(const TransferStatus& push) const;
   // Call these before the loss of records or files is accepted. They throw if the mirror has them.
   void require_no_better_mirror() const;
   void require_no_mirrored_copy(std::span<const TransferStatus> lost_files) const;
@@ -48,6 +51,10 @@ struct ApiCall {
       std::vector<TransferStatus>& statuses) const;  // By the token's stream prefixes.
   static JsonWriter describe_paging(const CatalogPage& page);
 };
+
+// Adds what a deletion has done before `error`. deleted_names are the first of deleted_count.
+Error explain_partial_deletion(const Error& error, std::span<const std::string> deleted_names,
+                               std::uint64_t deleted_count);
 
 struct BodyText {
   std::unique_ptr<UploadPermit> permit;  // Of a large body.

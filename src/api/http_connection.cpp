@@ -73,7 +73,8 @@ class Exchange {
         .is_connected = [this] { return stream_.is_connected(); },
         .close_input = [this] { stream_.close_input(); },
         .expects_continue = needs_continue_,
-        .is_encrypted = stream_.is_encrypted()};
+        .is_encrypted = stream_.is_encrypted(),
+        .has_body = parser_.chunked() || parser_.content_length().value_or(0) > 0};
   }
 
   bool write_response(HttpResponse response) {

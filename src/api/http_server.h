@@ -26,6 +26,7 @@ struct HttpRequest {
   std::function<void()> close_input;  // Makes read_body fail. Any thread may call it.
   bool expects_continue = false;      // The client sends the body only once it is read.
   bool is_encrypted = false;
+  bool has_body = false;  // It may still be empty, if it is chunked.
 };
 
 struct HttpResponse {

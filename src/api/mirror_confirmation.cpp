@@ -66,12 +66,6 @@ void ApiCall::require_no_mirrored_copy(std::span<const TransferStatus> lost_file
   }
 }
 
-bool ApiCall::has_mirrored_file(const TransferStatus& push) const {
-  const MirrorDriver* driver = nullptr;
-  node.run_on_engine([&](Engine& engine) { driver = engine.find_store_mirror(); });
-  return driver != nullptr && driver->has_mirrored_file(push);
-}
-
 void ApiCall::confirm_mirrored_deletions() const {
   run_confirmation_check(node);
   const auto error = node.call_engine<std::optional<Error>>([](Engine& engine, const auto& callback) {

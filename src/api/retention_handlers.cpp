@@ -15,9 +15,14 @@ std::shared_ptr<ObjectStore> open_retention_store(const ApiCall& call) {
   return call.node.open_file_store();
 }
 
+void read_retention_policies(const ApiCall& call, RetentionPolicies& policies) {
+  policies.set_node_names(call.node.read_cluster(list_orbital_names));
+  policies.read_new_records();
+}
+
 Json describe_retention_policy(const RetentionPolicies& policies, const RetentionScope& scope,
                                const RetentionPolicy& policy) {
-  return {{"node", scope.node_name.empty() ? Json() : Json(scope.node_name)},
+  return {{"node", scope.node_name.empty() ? Json() : Json(policies.get_current_name(scope))},
           {"stream", scope.stream.empty() ? Json() : Json(scope.stream)},
           {"group", scope.group.empty() ? Json() : Json(scope.group)},
           {"keep", policy.kept_count},
@@ -26,7 +31,6 @@ Json describe_retention_policy(const RetentionPolicies& policies, const Retentio
 }
 
 RetentionScope parse_retention_scope(const ApiCall& call) {
-  reject_empty_parameter(call.request.target);
   if (call.query.contains("group")) {
     if (call.query.contains("node") || call.query.contains("stream"))
       throw Error(ErrorCode::kInvalidArgument, "a rule for a group takes neither node nor stream");
@@ -35,9 +39,14 @@ RetentionScope parse_retention_scope(const ApiCall& call) {
   }
   const CatalogQuery query = call.get_page_query();
   if (!query.stream.empty()) validate_stream_name(query.stream);
-  return {
+  RetentionScope scope{
       call.get_published_files().resolve_node_spelling(get_parameter(call.query, "node"), query.node_name),
       query.stream};
+  if (!scope.node_name.empty()) scope.node_id = kNoNode;
+  for (const auto& [id, name] : call.node.read_cluster(list_orbital_names)) {
+    if (name == scope.node_name) scope.node_id = id;
+  }
+  return scope;
 }
 
 // The rule's node may have left the fleet, so the rules supply the spelling of its name.
@@ -47,8 +56,8 @@ RetentionScope resolve_removed_scope(const ApiCall& call, const RetentionPolicie
   std::vector<std::string> spellings;
   for (const auto& [other_scope, policy] : policies.get_policies()) {
     if (other_scope.group.empty() && other_scope.stream == scope.stream &&
-        to_lower_case(other_scope.node_name) == to_lower_case(scope.node_name))
-      spellings.push_back(other_scope.node_name);
+        to_lower_case(policies.get_current_name(other_scope)) == to_lower_case(scope.node_name))
+      spellings.push_back(policies.get_current_name(other_scope));
   }
   if (spellings.size() == 1)
     scope.node_name = call.get_published_files().resolve_node_spelling(scope.node_name, spellings.front());
@@ -59,8 +68,8 @@ RetentionScope resolve_removed_scope(const ApiCall& call, const RetentionPolicie
 
 HttpResponse list_retention_policies(const ApiCall& call) {
   const std::shared_ptr<ObjectStore> store = open_retention_store(call);
-  RetentionPolicies policies(*store);
-  policies.read_new_records();
+  RetentionPolicies policies(*store, call.node.get_catalog());
+  read_retention_policies(call, policies);
   Json rules = Json::array();
   for (const auto& [scope, policy] : policies.get_policies()) {
     const std::string& name = scope.group.empty() ? scope.stream : scope.group;
@@ -82,7 +91,8 @@ HttpResponse set_retention_policy(const ApiCall& call) {
   if (policy.kept_count == 0 && policy.minimum_age.value_or(0s) == 0s)
     throw Error(ErrorCode::kInvalidArgument,
                 "keep=0 without older_than would delete each file as it appears");
-  RetentionPolicies policies(*store);
+  RetentionPolicies policies(*store, call.node.get_catalog());
+  read_retention_policies(call, policies);
   policies.set_policy(scope, policy);
   call.get_published_files().fence_deletions();
   return make_json_response(describe_retention_policy(policies, scope, policies.get_policies().at(scope)));
@@ -90,9 +100,8 @@ HttpResponse set_retention_policy(const ApiCall& call) {
 
 HttpResponse remove_retention_policy(const ApiCall& call) {
   const std::shared_ptr<ObjectStore> store = open_retention_store(call);
-  reject_empty_parameter(call.request.target);
-  RetentionPolicies policies(*store);
-  policies.read_new_records();
+  RetentionPolicies policies(*store, call.node.get_catalog());
+  read_retention_policies(call, policies);
   const RetentionScope scope = resolve_removed_scope(call, policies);
   const RetentionPolicy policy = policies.remove_policy(scope);
   call.get_published_files().fence_deletions();

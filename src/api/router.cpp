@@ -110,6 +110,21 @@ void log_request(const ApiCall& call, unsigned status) {
                call.request.method, escape_text(format_target(call.request.target)), status);
 }
 
+// A change must not proceed without a parameter that its client has meant to give, such as dry_run. An empty
+// JSON object is what some clients send for no body.
+void reject_ignored_input(const HttpRequest& request, const Route& route) {
+  constexpr std::array kBodyPaths{"/v1/pushes", "/v1/batches", "/v1/shards", "/v1/plan", "/v1/fleet"};
+  constexpr std::array kSubmissionPaths{"/v1/pulls", "/v1/data_sets"};
+  if (std::ranges::count(kBodyPaths, route.path) > 0) return;
+  if (std::ranges::count(kSubmissionPaths, route.path) == 0) reject_empty_parameter(request.target);
+  if (!request.has_body) return;
+  std::array<std::uint8_t, 3> prefix{};
+  const std::string_view text = as_text(ByteView(prefix).first(request.read_body(prefix)));
+  if (text.empty() || text == "{}") return;
+  throw Error(ErrorCode::kInvalidArgument, "POST {} takes no body: put its parameters into the query",
+              route.path);
+}
+
 HttpResponse dispatch_request(ApiCall& call) {
   const HttpRequest& request = call.request;
   check_encryption(call.node, request);
@@ -127,6 +142,7 @@ HttpResponse dispatch_request(ApiCall& call) {
     if (is_protected) {
       check_parameter_names(call.query, route.parameter_names);
       authorize_request(call, route.path);
+      if (route.method == "POST") reject_ignored_input(request, route);
     }
     return route.handler(call);
   }

@@ -7,6 +7,8 @@
 #include "api/upload_permit.h"
 #include "archive/shards/shard_deletion.h"
 #include "archive/shards/shard_recompression.h"
+#include "base/core/parallel_jobs.h"
+#include "format/content/tar_unpacker.h"
 #include "format/manifest/restore_path.h"
 #include "roles/gateway/pull/pull_usage.h"
 #include "roles/orbital/pull/shard_lister.h"
@@ -15,6 +17,7 @@ namespace obt {
 namespace {
 
 constexpr std::size_t kShardsPerDeletion = 1000;
+constexpr int kShardReadThreadCount = 8;
 
 JsonWriter describe_shard(const ShardEntry& shard) {
   JsonWriter document;
@@ -141,12 +144,43 @@ HttpResponse list_shards_in_orbit(const ApiCall& call) {
 
 struct KeptShardDeleted : std::exception {};
 
-// Appends the deleted shards to expired_shards; without deletion_time it only lists them. Returns false if
+struct ShardPruning {
+  std::vector<ShardEntry> expired_shards;
+  std::set<std::string> damaged_names;
+};
+
+// Reads the shards that `rule` keeps, and removes the damaged ones from `shards`, so that they neither count
+// nor expire.
+void omit_damaged_shards(const ApiCall& call, const ShardRetentionRule& rule, std::vector<ShardEntry>& shards,
+                         std::set<std::string>& damaged_names) {
+  for (std::set<std::string> read_names; !select_expired_shards(shards, rule).empty();) {
+    const std::vector<std::string> kept_names = list_newest_shards(shards, rule.kept_count);
+    std::vector<std::string> names;
+    std::ranges::copy_if(kept_names, std::back_inserter(names),
+                         [&](const std::string& name) { return read_names.insert(name).second; });
+    if (names.empty()) return;
+    std::mutex mutex;
+    std::set<std::string> unusable_names;
+    const auto read_shard = [&](std::size_t index) {
+      if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
+      const std::optional<ShardEntry> shard = find_shard_entry(get_store(call), names[index]);
+      if (shard && is_shard_intact(get_store(call), *shard)) return;
+      const std::scoped_lock lock(mutex);
+      unusable_names.insert(names[index]);
+      if (shard) damaged_names.insert(names[index]);
+    };
+    run_parallel_jobs(names.size(), read_shard, kShardReadThreadCount);
+    std::erase_if(shards, [&](const ShardEntry& shard) { return unusable_names.contains(shard.object); });
+  }
+}
+
+// Appends the deleted shards to `pruning`; without deletion_time it only lists them. Returns false if
 // another deletion has taken a shard that `rule` keeps, so that the selection must be repeated.
 bool delete_expired_shards(const ApiCall& call, const std::string& prefix, const ShardRetentionRule& rule,
-                           std::optional<WallTime> deletion_time, std::vector<ShardEntry>& expired_shards) {
+                           std::optional<WallTime> deletion_time, ShardPruning& pruning) {
   ObjectStore& store = get_store(call);
   std::vector<ShardEntry> shards = list_shards(store, prefix + '/');
+  omit_damaged_shards(call, rule, shards, pruning.damaged_names);
   std::vector<BlockingJob> checks;
   const std::vector<std::string> kept_names = list_newest_shards(shards, rule.kept_count);
   checks.reserve(kept_names.size());
@@ -177,16 +211,16 @@ bool delete_expired_shards(const ApiCall& call, const std::string& prefix, const
         if (index == 0)
           call.confirm_mirrored_shards(kept_names);  // The mirror lacks one whose put has failed.
         call.get_published_files().delete_shards(
-            {{batch.begin(), batch.end()}, deletion_time},
+            {{batch.begin(), batch.end()}, deletion_time, rule.kept_count > 0 ? prefix + '/' : ""},
             [&] { return read_shard_usage(get_store(call), usage, UsageScope::kCurrent); },
             confirm_kept_shards);
-        const auto names = std::views::transform(batch, &ShardEntry::object);
-        call.confirm_mirrored_shards({names.begin(), names.end()});
       }
     } catch (const KeptShardDeleted&) {
       return false;
     }
-    std::ranges::move(batch, std::back_inserter(expired_shards));
+    std::ranges::copy(batch, std::back_inserter(pruning.expired_shards));
+    const auto names = std::views::transform(batch, &ShardEntry::object);
+    if (deletion_time) call.confirm_mirrored_shards({names.begin(), names.end()});
   }
   return true;
 }
@@ -196,7 +230,6 @@ bool delete_expired_shards(const ApiCall& call, const std::string& prefix, const
 HttpResponse put_shard(const ApiCall& call) {
   ShardUpload upload{.object = get_required_parameter(call.query, "name"),
                      .is_directory = get_boolean_parameter(call.query, "directory"),
-                     .time = std::chrono::system_clock::now(),
                      .may_inline = true,
                      .may_replace = call.token.role == TokenRole::kAdmin};
   validate_object_name(upload.object);
@@ -211,9 +244,16 @@ HttpResponse put_shard(const ApiCall& call) {
                 *call.request.body_bytes, kMaximumPayloadBytes);
   }
   upload.size_bytes = call.request.body_bytes;
+  get_store(call);  // It explains a request to another role.
   call.check_mirror();
+  // A clock that is behind must not make the shard old.
+  call.node.run_on_engine([&](Engine& engine) {
+    upload.time = call.node.get_loop().get_wall_time() +
+                  std::max<Duration>(engine.get_deletion_clearance().clock_offset.value_or(0s), 0s);
+  });
   UploadPermit permit(call.request);
   upload.source = std::bind_front(&UploadPermit::read_body, &permit, call.request.read_body);
+  if (upload.is_directory) upload.source = validate_tar_stream(std::move(upload.source));
   upload.thread_count = permit.get_thread_count();
   try {
     const Content content = call.node.get_archive().put_shard(upload);
@@ -261,7 +301,6 @@ HttpResponse delete_shard(const ApiCall& call) {
 }
 
 HttpResponse prune_shards(const ApiCall& call) {
-  reject_empty_parameter(call.request.target);
   if (!call.query.contains("keep") && !call.query.contains("older_than"))
     throw Error(ErrorCode::kInvalidArgument, "a retention rule needs keep, older_than or both");
   std::string prefix = get_required_parameter(call.query, "prefix");
@@ -269,22 +308,33 @@ HttpResponse prune_shards(const ApiCall& call) {
   validate_object_name(prefix);
   const WallTime time = std::chrono::system_clock::now();
   ShardRetentionRule rule{get_integer_parameter(call.query, "keep", RetentionRule().kept_count)};
-  if (call.query.contains("older_than"))
-    rule.put_before = time - parse_parameter(call.query, "older_than", parse_age);
+  rule.put_before = call.find_expiry_cutoff();
   const bool is_dry_run = get_boolean_parameter(call.query, "dry_run");
 
   call.wait_until_caught_up();
-  std::vector<ShardEntry> shards;
-  while (
-      !delete_expired_shards(call, prefix, rule, is_dry_run ? std::nullopt : std::optional(time), shards)) {
+  ShardPruning pruning;
+  std::vector<ShardEntry>& shards = pruning.expired_shards;
+  try {
+    while (!delete_expired_shards(call, prefix, rule, is_dry_run ? std::nullopt : std::optional(time),
+                                  pruning)) {
+    }
+    if (!is_dry_run) call.confirm_mirrored_shard_deletions(prefix + "/");
+  } catch (const Error& error) {
+    std::vector<std::string> names;
+    std::ranges::transform(shards, std::back_inserter(names), &ShardEntry::object);
+    throw explain_partial_deletion(error, names, is_dry_run ? 0 : names.size());
   }
-  if (!is_dry_run) call.confirm_mirrored_shard_deletions(prefix + "/");
+  Json damaged_shards = Json::array();
+  for (const std::string& name : pruning.damaged_names)
+    damaged_shards.push_back({{"path", "shards/" + name}, {"reason", "its data is damaged or lost"}});
   std::uint64_t size_bytes = 0;
   for (const ShardEntry& shard : shards) size_bytes += shard.content.size_bytes;
   JsonWriter document;
   document.add_field("dry_run", is_dry_run);
   document.add_field("shard_count", shards.size());
   document.add_field("size_bytes", size_bytes);
+  document.add_field("damaged_count", damaged_shards.size());
+  document.add_field("damaged_files", damaged_shards);
   return make_shard_listing(std::move(document), std::move(shards));
 }
 

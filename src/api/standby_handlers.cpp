@@ -21,7 +21,8 @@ std::shared_ptr<ObjectStore> open_standby_store(const ApiCall& call) {
 Json describe_standby(const ApiCall& call, const StandbyStream& standby, const StandbyRule& rule) {
   return {{"node", call.get_name_lookup()(standby.node)},
           {"stream", standby.stream},
-          {"source_node", rule.source_node_name},
+          {"source_node",
+           find_source_name(rule, call.node.read_cluster(list_orbital_names), call.node.get_catalog())},
           {"source_stream", call.token.covers_stream(rule.source_stream) ? rule.source_stream : ""},
           {"keep", rule.kept_count},
           {"priority", rule.priority}};
@@ -51,10 +52,13 @@ HttpResponse list_standbys(const ApiCall& call) {
 HttpResponse set_standby(const ApiCall& call) {
   const std::shared_ptr<ObjectStore> store = open_standby_store(call);
   const StandbyStream standby{get_orbital_parameter(call, "node").id, get_parameter(call.query, "stream")};
-  const StandbyRule rule{get_orbital_parameter(call, "source_node").name,
+  const NodeConfig source_node = get_orbital_parameter(call, "source_node");
+  const StandbyRule rule{source_node.name,
                          get_parameter(call.query, "source_stream"),
                          get_integer_parameter<std::uint32_t>(call.query, "keep", kDefaultStandbyFileCount),
-                         get_integer_parameter<std::int32_t>(call.query, "priority", 0), call.token.name};
+                         get_integer_parameter<std::int32_t>(call.query, "priority", 0),
+                         call.token.name,
+                         source_node.id};
   for (const std::string& stream : {standby.stream, rule.source_stream}) {
     validate_stream_name(stream);
     reject_reserved_name(stream);

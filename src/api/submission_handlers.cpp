@@ -3,6 +3,7 @@
 #include "api/upload_permit.h"
 #include "format/content/containers/input_stream.h"
 #include "format/content/payload/byte_codecs.h"
+#include "format/content/tar_unpacker.h"
 
 namespace obt {
 namespace {
@@ -52,6 +53,7 @@ TransferStatus ingest_body(const ApiCall& call, InputStream& body, const std::sh
     std::optional<UploadPermit> permit;
     if (call.request.body_bytes.value_or(UINT64_MAX) > kSmallUploadBytes)
       source = std::bind_front(&UploadPermit::read_body, &permit.emplace(call.request), source);
+    if (submission.is_directory) source = validate_tar_stream(std::move(source));
     writer->write_file(source, request_storage, call.request.close_input);
   });
   if (refusal) return *std::move(refusal);

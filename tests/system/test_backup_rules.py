@@ -11,6 +11,7 @@ from archive_cluster import archive_cluster as cluster  # noqa: F401
 from backup_support import copy_archive, flip_bit, list_names, read_files, restore_on_empty_gateway
 from command_support import hash_file, push_path, read_tree, write_random_file
 from lab_support import wait_until
+from mixed_cluster import requires_old_release
 from s3_support import BUCKET, FaultyProxy, MinioServer
 from test_compression import (
     assert_archive_has,
@@ -21,6 +22,7 @@ from test_compression import (
 )
 from test_foreign_tar import send_directory
 from test_full_disks import mount_disk  # noqa: F401
+from test_renames import start_old_release
 
 # ruff: noqa: F811
 
@@ -294,14 +296,20 @@ def source(minio, cluster, tmp_path):
         fleet.kill_nodes(*fleet.processes)
 
 
-def test_tar_that_cannot_be_unpacked_is_copied_as_a_file(source, backup, tmp_path):
+@requires_old_release
+def test_tar_that_cannot_be_unpacked_displaces_nothing_and_is_copied_as_a_file(source, backup, tmp_path):
+    source.wipe_node("sat-01")
+    start_old_release(source, "sat-01")  # It accepts any archive.
+    source.publish_file("a")
     tree = write_random_file(tmp_path / "tree/weights").parent
     (tree / "link").symlink_to("weights")
     send_directory(source, "sat-01", "/v1/pushes?stream=s&name=tree", tree)
-    wait_until(source.list_files)
+    wait_until(lambda: len(source.list_files()) == 2)
+    pruning = source.run_json("archive-1", "prune", "--keep", 1)
+    assert (pruning["file_count"], pruning["damaged_count"]) == (0, 1)
     copy_archive(source, backup)
     assert (
-        hash_file(get_file_path(backup, "tree")) == source.run_json("archive-1", "ls")["files"][0]["sha256"]
+        hash_file(get_file_path(backup, "tree")) == source.run_json("archive-1", "ls")["files"][1]["sha256"]
     )
     assert copy_archive(source, backup, "--scrub")["copied_count"] == 0
 

@@ -208,3 +208,30 @@ def test_order_stays_unproven_if_a_lost_file_is_published_again(cluster, tmp_pat
     cluster.start_nodes("sat-01")
     assert wait_for_outcome(cluster, old) == "visible"
     check_retention(cluster, s="new")
+
+
+@pytest.mark.parametrize("is_wiped_again", [False, True])
+def test_late_files_displace_no_newer_one_after_the_order_of_the_disks_is_lost(cluster, is_wiped_again):
+    add_second_station(cluster)
+    cluster.start_nodes("sat-01", "gs-01")
+    late_pushes = [cluster.submit_file(name) for name in ("old1", "old2")]
+    wait_until(lambda: all(cluster.get_status(push, "sat-01")["custody_bytes"] for push in late_pushes))
+    cluster.kill_nodes("gs-01")
+    cluster.wipe_node("sat-01")
+    cluster.start_nodes("sat-01", "gs-02", "archive-1")
+    cluster.run_command("archive-1", "decommission", "gs-01")
+    cluster.publish_file("new")
+    cluster.wipe_node("archive-1")
+    cluster.wipe_node("sat-01") if is_wiped_again else cluster.kill_nodes("sat-01")
+    *chain_commits, _ = sorted(cluster.store.glob("records/sat-01/*.commit"))
+    for commit in chain_commits:
+        remove_path(commit)
+        remove_path(commit.with_suffix(".intent"))
+    cluster.start_nodes("archive-1")
+    cluster.run_command("archive-1", "archive", "accept")
+    cluster.start_nodes("gs-01")
+    wait_until(lambda: all(cluster.get_status(push).get("stream") for push in late_pushes))
+    cluster.start_nodes("sat-01")
+    for push in late_pushes:
+        wait_for_outcome(cluster, push)
+    check_retention(cluster, s="new")

@@ -284,7 +284,7 @@ def test_spill_that_another_gateway_has_removed_is_no_corruption(cluster, tmp_pa
 
 
 @on_directory_store
-def test_prune_hashes_directories_only_after_their_metadata_has_changed(cluster, tmp_path):
+def test_prune_hashes_older_directories_only_after_their_metadata_has_changed(cluster, tmp_path):
     member_bytes = 4 << 20
 
     def count_read_bytes():
@@ -300,7 +300,7 @@ def test_prune_hashes_directories_only_after_their_metadata_has_changed(cluster,
     for _ in range(3):
         write_random_file(tmp_path / "checkpoint/member", member_bytes)
         push_path(cluster, tmp_path / "checkpoint", "--wait", stream="s")
-    assert measure_prune() < member_bytes
+    assert member_bytes <= measure_prune() < 2 * member_bytes
     changed_member, linked_member = sorted(cluster.store.glob("objects/sat-01/s/*/checkpoint/member"))[1:]
     changed_member.chmod(changed_member.stat().st_mode ^ 0o020)
     os.link(linked_member, tmp_path / "link")

@@ -210,14 +210,16 @@ def test_late_higher_attempt_displaces_only_the_runs_that_it_continues(fleet):
     fleet.push_member(5, 0, run="moved", attempt=1, lineage="moved,a")
     fleet.push_steps(9, run="b", attempt=1, lineage="b,a")
     fleet.push_steps(2, run="c", attempt=2, lineage="c,b")
-    assert fleet.list_step() == ["c-2-0", "c-2-1"]
+    assert "2@c and groups/g/4@moved are" in fleet.run_failing_command("ls", "groups/g/latest")
+    fleet.run_failing_command("pull", "groups/g/latest/0", "--stream=r", "--wait", node="sat-03", status=5)
     assert fleet.prune_files("sat-02", 2) == ["a-1-1", "a-2-1"]
     fleet.run_command("archive-1", "retention", "set", "--keep", 1)
     wait_until(lambda: list_names(fleet.store) == ["c-2-0", "c-2-1", "moved-4-0", "moved-4-1", "moved-5-0"])
     fleet.push_member(5, 1, run="moved", attempt=1, lineage="moved,a")
     wait_until(lambda: list_names(fleet.store) == ["c-2-0", "c-2-1", "moved-5-0", "moved-5-1"])
-    fleet.push_steps(6, run="d", attempt=3)  # Without a lineage, it continues every older run.
+    fleet.push_steps(6, run="d", attempt=3)  # Without a lineage, it continues the runs of its satellites.
     wait_until(lambda: list_names(fleet.store) == ["d-6-0", "d-6-1"])
+    assert fleet.list_step() == ["d-6-0", "d-6-1"]
 
 
 def test_retention_counts_steps_and_survives_its_gateway(fleet):

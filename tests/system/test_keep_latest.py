@@ -3,6 +3,8 @@
 import os
 import time
 
+import pytest
+from backup_support import flip_bit
 from command_support import (
     FUTURE_CONTACT,
     get_token_header,
@@ -11,7 +13,7 @@ from command_support import (
     push_path,
     write_random_file,
 )
-from lab_support import wait_until
+from lab_support import run_obt, wait_until
 
 CHECKPOINT_BYTES = 1_000_000
 SMALL_STORAGE = {"sat-01": "storage_bytes = 2500000"}
@@ -164,6 +166,61 @@ def test_pushes_that_were_sent_blind_do_not_block_a_full_disk(set_disk_capacity,
     wait_until(lambda: get_storage(cluster)["capacity_bytes"] <= 5_600_000)
     push_step(cluster, tmp_path, 6, "--keep-latest", 1)
     assert list_transfers(cluster, "sat-01")[4]["reason_code"] not in ("superseded", "abandonment_requested")
+
+
+def test_blind_pushes_survive_a_restart_and_a_refused_push(start_cluster, tmp_path):
+    cluster = start_cluster(
+        contacts=["sat-01,gs-01,0,3600,50,0,0,10,1"],
+        plan=["sat-01,gs-01,0,3600,50,10"],
+        node_settings=SMALL_STORAGE,
+    )
+    for step in range(1, 5):
+        push_step(cluster, tmp_path, step, size_bytes=100_000)
+    wait_until(lambda: len(list_transfers(cluster, "archive-1", "--state", "visible")) == 4)
+    cluster.run_command("sat-01", "inhibit")
+    time.sleep(2)  # Until nothing is in flight.
+    push_step(cluster, tmp_path, 5, "--keep-latest", 1, size_bytes=2_450_000, expected_status=3)
+    cluster.kill_node("sat-01")
+    cluster.restart_node("sat-01")
+    push_step(cluster, tmp_path, 6, "--keep-latest", 1, size_bytes=1000)
+    assert "abandoned" not in list_states(cluster)
+
+
+def test_only_a_later_step_of_the_same_job_supersedes_a_step(start_cluster, tmp_path):
+    cluster = start_cluster(contacts=FUTURE_CONTACT)
+    labels = [
+        "--group=g --step=5 --run-id=a --lineage=a",
+        "--group=other --step=6",
+        "--group=g --step=7 --run-id=b --lineage=b --attempt=1",
+        "--group=g --step=4 --run-id=a --lineage=a",
+        "",
+    ]
+    outbox = tmp_path / "outbox"
+
+    def submit_step(index, label):
+        options = [*label.split(), "--keep-latest", 1]
+        push_step(cluster, tmp_path, index, *options, size_bytes=1000)
+        return run_obt("commit", tmp_path / f"step-{index}", "--outbox", outbox, *options).stdout.count(
+            "superseded"
+        )
+
+    assert [submit_step(index, label) for index, label in enumerate(labels)] == [0] * 5
+    assert list_states(cluster) == ["queued"] * 5
+    assert submit_step(5, "--group=g --step=1 --run-id=c --lineage=c,a --attempt=1") == 3
+    assert list_states(cluster) == ["abandoned", "queued", "queued", "abandoned", "abandoned", "queued"]
+
+
+@pytest.mark.parametrize("damaged_name", ["record", "data"])
+def test_damaged_outbox_entry_supersedes_nothing(start_cluster, tmp_path, damaged_name):
+    cluster = start_cluster(contacts=FUTURE_CONTACT)
+    cluster.kill_node("sat-01")
+    outbox = tmp_path / "outbox"
+    for step in 1, 2, 3:
+        run_obt("commit", write_random_file(tmp_path / f"step-{step}"), "--outbox", outbox)
+    flip_bit(outbox / "entries/00000003" / damaged_name)
+    drain_options = ["--outbox", "--stream=s", "--keep-latest=1", "--once", "--timeout=1s"]
+    cluster.run_command("sat-01", "watch", outbox, *drain_options, expected_status=None)
+    assert [path.parent.name for path in sorted(outbox.glob("entries/*/data"))] == ["00000002", "00000003"]
 
 
 def test_watch_keeps_the_latest_checkpoint(start_cluster, tmp_path):

@@ -63,15 +63,16 @@ def test_most_specific_rule_decides_and_survives_a_new_disk(cluster):
 
 @on_directory_store
 def test_files_expire_without_another_push(cluster):
-    cluster.kill_nodes("archive-1")
-    cluster.start_nodes("archive-1", clock_offset_s=1)
+    cluster.kill_nodes(*cluster.nodes)
+    cluster.start_nodes(*cluster.nodes, clock_offset_s=1)
     for stream, count in [("s", 3), ("other", 2)]:
         publish_files(cluster, stream, count)
     run_retention(cluster, "set", "sat-01/s", "--older-than", "30min")
     run_retention(cluster, "set", "sat-01/other", "--keep", 1)
     wait_for_names(cluster, ["s0", "s1", "s2", "other1"])
-    (cluster.directory / "archive-1.clock_offset").write_text("1900")
-    cluster.processes["archive-1"].send_signal(signal.SIGHUP)
+    for node, process in cluster.processes.items():
+        (cluster.directory / f"{node}.clock_offset").write_text("1900")
+        process.send_signal(signal.SIGHUP)
     wait_for_names(cluster, ["s2", "other1"])
 
 
@@ -129,7 +130,7 @@ def test_each_owner_prunes_and_a_survivor_takes_over(tmp_path):
 def test_files_of_a_removed_node_expire(cluster):
     publish_files(cluster, "s", 2)
     cluster.configure_nodes({"sat-02": 2, "gs-01": 11, "archive-1": 21})
-    cluster.start_nodes("archive-1")
+    cluster.start_nodes("gs-01", "archive-1")
     run_retention(cluster, "set", "--keep", 1)
     wait_for_names(cluster, ["s1"])
 
@@ -192,7 +193,7 @@ def test_invalid_rules_are_refused(cluster):
 
 
 @on_s3
-def test_prune_reads_a_kept_file_only_if_it_is_the_last_one(cluster):
+def test_prune_reads_only_the_newest_file_and_only_before_a_deletion(cluster):
     publish_files(cluster, "s", 4)
     whole_reads = []
 
@@ -203,7 +204,7 @@ def test_prune_reads_a_kept_file_only_if_it_is_the_last_one(cluster):
     with FaultyProxy(cluster.minio.port, [None]) as proxy:
         refuse_writes(cluster, proxy, lambda _: False)
         proxy.intercept_request = record_whole_read
-        for kept_count, expected_reads in [(2, []), (1, ["s3"]), (1, ["s3"])]:
+        for kept_count, expected_reads in [(2, ["s3"]), (1, ["s3"] * 2), (1, ["s3"] * 2)]:
             cluster.run_command("archive-1", "prune", "--keep", kept_count)
             assert (len(list_names(cluster.store)), whole_reads) == (kept_count, expected_reads)
 
@@ -272,11 +273,42 @@ def test_prune_keeps_the_target_of_a_kept_symbolic_link(cluster):
 
 
 @on_directory_store
+def test_link_that_follows_a_scan_outlives_its_target(cluster):
+    for _ in range(3):
+        cluster.publish_file("a")
+    (filler := cluster.store / "objects/sat-01/filler").mkdir()
+    for index in range(30_000):  # A scan of these serves the removals of 3 s.
+        (filler / str(index)).touch()
+    cluster.run_command("archive-1", "rm", "sat-01/s/1")
+    older_path, newer_path = sorted(cluster.store.glob("objects/sat-01/s/*/a"))
+    newer_path.unlink()
+    newer_path.symlink_to(older_path)
+    cluster.run_command("archive-1", "prune", "--keep", 1)
+    assert newer_path.exists() and not older_path.exists()
+
+
+@on_directory_store
 def test_overwritten_file_does_not_count_behind_two_unchanged_ones(cluster):
     publish_files(cluster, "s", 4)
     (cluster.store / "objects/sat-01/s/00000002/s1").write_text("other content")
     assert "00000002/s1" in cluster.run_command("archive-1", "prune", "--keep", 3).stderr
     assert "s0" in list_names(cluster.store)
+
+
+@on_s3
+def test_file_whose_verification_has_failed_does_not_count(cluster):
+    publish_files(cluster, "s", 4)
+
+    def is_damaged_read(request):  # Its length and its metadata show nothing.
+        return "/00000003/" in request.path and request.headers.get("range") == "bytes=0-8388607"
+
+    with FaultyProxy(cluster.minio.port, [None], is_denied=is_damaged_read) as proxy:
+        refuse_writes(cluster, proxy, lambda _: False)
+        cluster.run_command("archive-1", "verify", expected_status=1)
+        cluster.kill_nodes("archive-1")
+        cluster.start_nodes("archive-1")
+        assert "00000003/s2" in cluster.run_command("archive-1", "prune", "--keep", 2).stderr
+    assert list_names(cluster.store) == ["s1", "s2", "s3"]
 
 
 @on_directory_store

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/object_store/object_store.h"
+#include "format/manifest/succession.h"
 
 namespace obt {
 
@@ -10,8 +11,9 @@ struct LoggedFile {
   TransferId id;
   bool is_committed = false;  // Otherwise only an intent or a lost commit names it, and it need not exist.
   bool is_logged_in_destination = false;
+  std::optional<CheckpointFile> checkpoint;  // Of a visible file. Cursors of release 0.5.0 lack it.
 
-  OBT_FIELDS(descriptor, id, is_committed)
+  OBT_FIELDS(descriptor, id, is_committed, checkpoint)
 };
 
 // The destination's record kCopyCursorKey. While it exists, copies have verified each object of the
@@ -29,9 +31,12 @@ struct CopyCursor {
   std::vector<std::string> vanished_keys;   // Of the uncopied successors for which it keeps them.
   std::map<Sha256Digest, std::string> base_file_keys;  // Copied or deleted files whose content is a base.
   std::vector<TransferId> spilled_ids;                 // Decided pushes of which the source has chunks.
+  // Those of unremoved_keys that a policy has deleted, and the files that may become their successors.
+  std::vector<CheckpointFile> replaced_files;
+  std::vector<CheckpointFile> later_files;
 
   OBT_FIELDS(source_location, epoch, log_ends, uncopied_files, unremoved_keys, vanished_keys, base_file_keys,
-             spilled_ids)
+             spilled_ids, replaced_files, later_files)
 };
 
 }  // namespace obt

@@ -95,6 +95,7 @@ void ArchiveFileCopy::omit_trusted_files(std::set<std::string>& keys) {
     // A commit also follows an exposure that has failed after its rename.
     if (synced_streams.insert(get_stream_key(key)).second) copier_.sync_exposure(key);
     keys.erase(key);
+    unread_keys_.insert(key);
     record_result(key, std::nullopt);
   }
 }
@@ -118,8 +119,9 @@ void ArchiveFileCopy::retry_files_without_space(const std::set<std::string>& key
   }
 }
 
-// Nothing shows which files form a checkpoint. So a stream keeps its whole snapshot until all later files are
-// copied, and only the deleted files that incomplete copies have added go earlier. Returns whether any went.
+// Outside a group, nothing shows which files form a checkpoint. So a stream keeps its whole snapshot until
+// all later files are copied, and only the deleted files that incomplete copies have added go earlier.
+// Returns whether any went.
 bool ArchiveFileCopy::remove_expendable_files() {
   ObjectStore& destination = copier_.get_destination();
   const std::set<std::string> removable_keys = list_removable_keys();
@@ -138,12 +140,17 @@ bool ArchiveFileCopy::remove_expendable_files() {
     has_snapshots[stream_key] = count > 0 && count == snapshot.file_count &&
                                 std::ranges::none_of(std::views::keys(errors_), is_covered);
   }
+  const std::set<std::string> unreplaced_keys = list_unreplaced_keys(removable_keys);
+  const std::set<std::string> expendable_members = list_expendable_members(list_stored_deleted_keys());
   std::set<Sha256Digest> deleted_digests;
   for (const std::string& key : removable_keys) {
     const Path stream_key = get_stream_key(key);
-    if (!unsafe_keys.contains(key) ||
-        (has_snapshots.at(stream_key) && !snapshots.at(stream_key).covers_key(key)))
-      copier_.run_job(key, [&] { copier_.remove_file(key); });
+    const bool is_expendable =
+        !unsafe_keys.contains(key) ? !unreplaced_keys.contains(key)
+        : deleted_members_.contains(key)
+            ? expendable_members.contains(key)
+            : has_snapshots.at(stream_key) && !snapshots.at(stream_key).covers_key(key);
+    if (is_expendable) copier_.run_job(key, [&] { copier_.remove_file(key); });
     deleted_digests.insert(deletions_.at(key).sha256);
   }
   return remove_duplicates_(deleted_digests) || list_removable_keys() != removable_keys;
@@ -204,6 +211,7 @@ void ArchiveFileCopy::index_deletions() {
   for (const auto& [sha256, key] : cursor_.base_file_keys) {
     if (deletions_.contains(key)) deletions_.at(key).sha256 = sha256;
   }
+  index_replaced_files();
 }
 
 bool ArchiveFileCopy::are_all_deleted(const std::vector<LoggedFile>& files) const {
@@ -346,10 +354,15 @@ void ArchiveFileCopy::copy_kept_predecessors() {
   const KeyList vanished_keys = list_unreplaced_vanished_keys();
   std::set<std::string> keys;
   for (const std::string& key : std::views::keys(deletions_)) {
-    if (has_successor(vanished_keys, key) && logs_.files.contains(key)) keys.insert(key);
+    if ((has_successor(vanished_keys, key) || replaced_files_.contains(key)) && logs_.files.contains(key))
+      keys.insert(key);
   }
   for (const std::string& key : copier_.get_source().find_absent_objects(keys)) keys.erase(key);
-  for (const std::string& key : keys) copier_.run_job(key, [&] { stage_logged_file(logs_.files.at(key)); });
+  const std::set<std::string> unreplaced_keys = list_unreplaced_keys(keys);
+  for (const std::string& key : keys) {
+    if (has_successor(vanished_keys, key) || unreplaced_keys.contains(key))
+      copier_.run_job(key, [&] { stage_logged_file(logs_.files.at(key)); });
+  }
 }
 
 // A deleted file that somebody has copied back to the source stays, until it is removed there again.
@@ -360,20 +373,23 @@ std::set<std::string> ArchiveFileCopy::select_removable_keys(std::set<std::strin
   return copier_.get_source().find_absent_objects(keys);
 }
 
-std::uint64_t ArchiveFileCopy::find_unsafe_deletion() const {
+std::uint64_t ArchiveFileCopy::find_unsafe_deletion() {
   std::uint64_t index = UINT64_MAX;
   for (const std::string& key : list_unsafe_keys()) index = std::min(index, deletions_.at(key).index);
   return index;
 }
 
 // The deleted files of the destination that have a successor which is not copied.
-std::set<std::string> ArchiveFileCopy::list_unsafe_keys() const {
-  std::set<std::string> keys;
-  if (errors_.empty() && logs_.errors.empty()) return keys;
-  const auto error_keys = std::views::keys(errors_);
-  const KeyList failed_keys(error_keys.begin(), error_keys.end());
+std::set<std::string> ArchiveFileCopy::list_unsafe_keys() {
+  if (errors_.empty() && logs_.errors.empty() && replaced_files_.empty()) return {};
+  const std::set<std::string> removable_keys = list_removable_keys();
+  list_unreplaced_keys(removable_keys);  // It finds the damaged successors.
+  KeyList failed_keys;
+  std::ranges::set_union(std::views::keys(errors_), std::views::keys(damaged_successors_),
+                         std::back_inserter(failed_keys));
+  std::set<std::string> keys = list_members_with_failures(removable_keys, failed_keys);
   const KeyList intact_keys(intact_keys_.begin(), intact_keys_.end());
-  for (const std::string& key : list_removable_keys()) {
+  for (const std::string& key : removable_keys) {
     // A lost record may have named a successor.
     if (has_successor(failed_keys, key) || (!has_successor(intact_keys, key) && !logs_.errors.empty()))
       keys.insert(key);
@@ -383,7 +399,8 @@ std::set<std::string> ArchiveFileCopy::list_unsafe_keys() const {
 
 void ArchiveFileCopy::remove_deleted_files(std::uint64_t end_deletion_index) {
   unremoved_keys_ = list_stored_deleted_keys();
-  const std::set<std::string> removable_keys = select_removable_keys(unremoved_keys_);
+  std::set<std::string> removable_keys = select_removable_keys(unremoved_keys_);
+  for (const std::string& key : list_unreplaced_keys(removable_keys)) removable_keys.erase(key);
   const auto is_applied = [&](const std::string& key) {
     return deletions_.at(key).index < end_deletion_index;
   };
@@ -411,6 +428,7 @@ bool ArchiveFileCopy::save_unfinished_files(CopyCursor& next_cursor) const {
                          [this](const LoggedFile& file) { return !is_deleted(file); });
   }
   next_cursor.unremoved_keys.assign(unremoved_keys_.begin(), unremoved_keys_.end());
+  save_replaced_files(next_cursor);
   std::set<Path> stream_keys;
   for (const std::string& key : std::views::keys(deletions_)) stream_keys.insert(get_stream_key(key));
   for (const std::string& key : list_unreplaced_vanished_keys()) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/backup/log_copy.h"
+#include "archive/backup/successor_check.h"
 
 namespace obt {
 
@@ -20,11 +21,11 @@ class ArchiveFileCopy {
   // Copies or verifies the files that are not deleted, unless an earlier call has tried them. Returns an
   // error for each file that should exist, and of which the destination has no intact copy.
   const CopyErrors& copy_new_files();
-  // Copies the deleted files that the source, as a backup, keeps in place of a vanished one.
+  // Copies the deleted files that the source, as a backup, keeps for lack of a successor.
   void copy_kept_predecessors();
   // The index of the first deletion that would remove a file of the destination before all its successors are
   // copied.
-  std::uint64_t find_unsafe_deletion() const;
+  std::uint64_t find_unsafe_deletion();
   void remove_deleted_files(std::uint64_t end_deletion_index);
   void record_complete_streams() const;
   // The files that are intact in the destination, or whose deletion remove_deleted_files() has applied.
@@ -56,7 +57,19 @@ class ArchiveFileCopy {
   std::set<std::string> list_removable_keys() const {
     return select_removable_keys(list_stored_deleted_keys());
   }
-  std::set<std::string> list_unsafe_keys() const;
+  std::set<std::string> list_unsafe_keys();
+  // In kept_files.cpp.
+  void index_replaced_files();
+  std::vector<CheckpointFile> list_successor_candidates() const;
+  bool verify_successor(const CheckpointFile& file);
+  // Those of `keys` that a policy has deleted, and for which the destination has no proven successor.
+  std::set<std::string> list_unreplaced_keys(const std::set<std::string>& keys);
+  // Those of `keys` that are members of a group which has a later member in failed_keys.
+  std::set<std::string> list_members_with_failures(const std::set<std::string>& keys,
+                                                   const KeyList& failed_keys) const;
+  // Those of stored_keys that are members of a step which the destination does not need.
+  std::set<std::string> list_expendable_members(const std::set<std::string>& stored_keys);
+  void save_replaced_files(CopyCursor& next_cursor) const;
 
   StoreCopier& copier_;
   const CopyCursor& cursor_;
@@ -72,6 +85,11 @@ class ArchiveFileCopy {
   std::set<std::string> unremoved_keys_;
   std::map<Sha256Digest, std::string> settled_files_;
   CopyErrors errors_;
+  std::map<std::string, CheckpointFile> replaced_files_;   // The deleted files that need a successor, by key.
+  std::map<std::string, CheckpointFile> deleted_members_;  // Likewise those that are members of groups.
+  std::set<std::string> unread_keys_;                      // The part of intact_keys_ that is only trusted.
+  std::map<std::string, CheckpointFile> damaged_successors_;  // In both stores.
+  SuccessorCheck successors_{copier_, std::bind_front(&ArchiveFileCopy::verify_successor, this)};
 };
 
 }  // namespace obt

@@ -37,6 +37,15 @@ void add_decision(LogContents& contents, const std::string& log_key, const Decis
                    manifest.id,
                    is_committed,
                    is_logged_in_destination});
+  if (!is_committed || decision.kind != DecisionKind::kPublish) return;
+  files.back().checkpoint = {.key = key,
+                             .node_name = Path(log_key).filename(),
+                             .stream = manifest.stream,
+                             .sequence = decision.sequence,
+                             .is_order_unproven = decision.is_order_unproven,
+                             .member = manifest.content->group_member,
+                             .sha256 = manifest.content->sha256,
+                             .is_directory = manifest.content->is_directory};
 }
 
 // A file whose loss the archive has logged must not keep a mirror from protecting the others.

@@ -6,6 +6,7 @@
 
 #include "archive/shards/shard_deletion.h"
 #include "archive/shards/shard_locations.h"
+#include "archive/shards/shard_payload.h"
 #include "archive/shards/shard_sweeper.h"
 #include "archive/shards/shard_versions.h"
 
@@ -50,6 +51,7 @@ class ShardCopier {
   void copy_shards() {
     if (copier_.trusts_destination()) copied_names_ = list_all_versions(destination_);
     std::map<std::string, NameVersions> names = copy_live_names();
+    if (!deletions_.empty() && !copier_.get_options().is_mirror) find_unreplaced_shards();
     const auto tombstone_keys = std::views::keys(deletions_);
     copier_.visit_in_parallel({tombstone_keys.begin(), tombstone_keys.end()}, kRecordThreadCount,
                               [this](const std::string& key) {
@@ -140,8 +142,45 @@ class ShardCopier {
     number = std::max(number, get_put_number(entry));
   }
 
+  // A successor may have been deleted before it was copied, or be damaged in the destination.
+  void find_unreplaced_shards() {
+    std::map<std::string, std::uint64_t> successor_numbers;  // By prefix.
+    for (const auto& [parent_key, keys] : retirement_keys_) {
+      for (const std::string& key : copier_.omit_copied_keys(keys, parent_key)) {
+        const Retirement deletion = load_intact_record<Retirement>(source_, key).value_or(Retirement());
+        const std::string& prefix = deletion.successor_prefix;
+        if (prefix.empty()) continue;
+        for (const ShardEntry& entry : deletion.entries) {
+          if (destination_.find_absent_objects({format_entry_key(entry)}).size() == 1 ||
+              destination_.find_absent_objects({format_tombstone_key(entry)}).empty())
+            continue;
+          if (!successor_numbers.contains(prefix)) successor_numbers[prefix] = find_intact_put_number(prefix);
+          if (successor_numbers.at(prefix) <= get_put_number(entry))
+            unreplaced_keys_.insert(format_tombstone_key(entry));
+        }
+      }
+    }
+  }
+
+  // Of the newest of the source's shards below `prefix` that is intact in the destination, or 0.
+  std::uint64_t find_intact_put_number(const std::string& prefix) {
+    const std::vector<ShardEntry> shards = list_shards(source_, prefix);
+    const std::vector<std::string> names = list_newest_shards(shards, shards.size());
+    for (const std::string& name : std::views::reverse(names)) {
+      std::optional<ShardEntry> copy;
+      const std::optional<Error> error = copier_.try_job([&] {
+        copy = find_shard_entry(destination_, name);
+        if (copy) verify_shard_payload(destination_, copy->content, name);
+      });
+      if (copy && !error) return get_put_number(*copy);
+    }
+    return 0;
+  }
+
   // Whether the destination lacks a shard in whose favor deleted_entry may have been deleted.
   bool lacks_successor(const ShardEntry& deleted_entry) const {
+    if (!unreplaced_keys_.empty() && unreplaced_keys_.contains(format_tombstone_key(deleted_entry)))
+      return true;
     if (has_unknown_uncopied_shard_ || deleted_entry.object.empty()) return !uncopied_put_numbers_.empty();
     const auto number = uncopied_put_numbers_.find(get_first_prefix(deleted_entry));
     return number != uncopied_put_numbers_.end() && number->second >= get_put_number(deleted_entry);
@@ -389,6 +428,8 @@ class ShardCopier {
   std::map<std::string, ShardEntry> deletions_;  // By the key of the tombstone.
   std::map<std::string, std::uint64_t> uncopied_put_numbers_;  // The highest, by get_first_prefix().
   bool has_unknown_uncopied_shard_ = false;
+  std::set<std::string>
+      unreplaced_keys_;  // The tombstones of pruned shards that the destination still needs.
   std::set<Sha256Digest> copied_file_digests_;
 };
 

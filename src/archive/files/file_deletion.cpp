@@ -59,30 +59,71 @@ void finish_deletion(ObjectStore& store, const std::string& key, DeletionRecord 
 
 }  // namespace
 
-bool is_pulled(const TransferStatus& file, const PulledFiles& pulled_files) {
-  return file.direction == Direction::kPush && !file.is_missing &&
-         pulled_files.contains(file.content->sha256);
+std::optional<TransferId> find_pull(const TransferStatus& file, const PulledFiles& pulled_files) {
+  if (file.direction != Direction::kPush || file.is_missing || pulled_files.empty()) return std::nullopt;
+  for (const std::string& key : {format_file_key(file), std::string()}) {
+    if (const auto pull = pulled_files.find({file.content->sha256, key}); pull != pulled_files.end())
+      return pull->second;
+  }
+  return std::nullopt;
+}
+
+CheckpointFile describe_checkpoint_file(const TransferStatus& file) {
+  const GroupMember* member = find_group_member(file);
+  return {.key = format_file_key(file),
+          .node_name = file.node_name,
+          .stream = file.stream,
+          .sequence = file.sequence,
+          .is_order_unproven = file.is_order_unproven,
+          .member = member != nullptr ? std::optional(*member) : std::nullopt,
+          .sha256 = file.content->sha256,
+          .is_directory = file.content->is_directory};
 }
 
 PulledFiles PublishedFiles::list_pulled_files() const {
   PulledFiles pulled_files;
   catalog_.visit_pending_statuses([&](const TransferStatus& status) {
-    if (status.content && status.name.starts_with("objects/"))
-      pulled_files[status.content->sha256] = status.id;
+    if (status.content && status.name.starts_with("objects/") && reads_its_source(status))
+      pulled_files[{status.content->sha256, status.content->get_origin()}] = status.id;
   });
   for (const RestoreReference& reference : collect_restore_references(*store_, catalog_))
-    pulled_files.try_emplace(reference.sha256, reference.pull_id);
+    pulled_files.try_emplace({reference.sha256, reference.file_key}, reference.pull_id);
   return pulled_files;
 }
 
-void PublishedFiles::require_unpulled_files(std::span<const TransferStatus> files) const {
+// Returns the ids of the pulls by those of the files.
+std::map<TransferId, TransferId> PublishedFiles::find_pulls(std::span<const TransferStatus> files,
+                                                            const DeletionCondition& condition) const {
   const PulledFiles pulled_files = list_pulled_files();
+  std::map<TransferId, TransferId> pull_ids;
+  std::set<TransferId> examined_ids;
   for (const TransferStatus& file : files) {
-    if (is_pulled(file, pulled_files)) {
-      const TransferId& pull_id = pulled_files.at(file.content->sha256);
-      throw Error(ErrorCode::kAlreadyExists, "pull {} still reads {}: wait for it, or abandon it",
-                  to_string(pull_id), file.path);
+    if (const std::optional<TransferId> pull_id = find_pull(file, pulled_files)) pull_ids[file.id] = *pull_id;
+    const GroupMember* label = find_group_member(file);
+    if (label == nullptr || condition.successors.empty() || pulled_files.empty() ||
+        examined_ids.contains(file.id))
+      continue;
+    for (const GroupStep& step : split_by_run(catalog_.list_group_members(
+             {label->group, label->history_id}, {label->attempt, label->step + 1}))) {
+      std::optional<TransferId> pull_id;
+      for (const TransferStatus& member : step.members)
+        pull_id = pull_id ? pull_id : find_pull(member, pulled_files);
+      for (const TransferStatus& member : step.members) {
+        examined_ids.insert(member.id);
+        if (pull_id) pull_ids[member.id] = *pull_id;
+      }
     }
+  }
+  return pull_ids;
+}
+
+void PublishedFiles::require_unpulled_files(std::span<const TransferStatus> files,
+                                            const DeletionCondition& condition) const {
+  const std::map<TransferId, TransferId> pull_ids = find_pulls(files, condition);
+  for (const TransferStatus& file : files) {
+    if (!pull_ids.contains(file.id)) continue;
+    throw Error(ErrorCode::kAlreadyExists, "pull {} still reads {}: wait for it, or abandon it",
+                to_string(pull_ids.at(file.id)), file.path);
   }
 }
 
@@ -111,23 +152,31 @@ std::set<std::string> PublishedFiles::list_needed_keys(std::span<const TransferS
 }
 
 DeletionRecord PublishedFiles::create_deletion_record(std::span<const TransferStatus> pushes,
-                                                      DeletionKind kind) const {
-  DeletionRecord record{.is_vanished = kind == DeletionKind::kVanished};
+                                                      DeletionKind kind,
+                                                      const DeletionCondition& condition) const {
+  DeletionRecord record{.is_vanished = kind == DeletionKind::kVanished, .successors = condition.successors};
+  Succession succession(condition.successors);
   const std::set<std::string> needed_keys = list_needed_keys(pushes);
   for (const TransferStatus& push : pushes) {
     record.ids.push_back(push.id);
-    if (!record.is_vanished && !push.is_missing && !needed_keys.contains(format_file_key(push)))
-      record.keys.push_back(format_file_key(push));
+    CheckpointFile file = describe_checkpoint_file(push);
+    if (record.is_vanished || push.is_missing || needed_keys.contains(file.key)) continue;
+    record.keys.push_back(file.key);
+    if (succession.has_successor(file)) {
+      record.replaced_files.push_back(std::move(file));
+    } else if (file.member) {
+      record.removed_members.push_back(std::move(file));
+    }
   }
   return record;
 }
 
 void PublishedFiles::delete_files(std::span<const TransferStatus> files, DeletionKind kind,
-                                  const BlockingJob& confirm_deletion) const {
+                                  const DeletionCondition& condition) const {
   OBT_CHECK(!files.empty());
   if (files.front().direction == Direction::kPull) return delete_inbox_files(files, kind);
-  DeletionRecord record = create_deletion_record(files, kind);
-  const std::uint64_t index = append_deletion_record(files, kind, record, confirm_deletion);
+  DeletionRecord record = create_deletion_record(files, kind, condition);
+  const std::uint64_t index = append_deletion_record(files, kind, record, condition);
   apply_new_deletions();
   finish_deletion(*store_, deletions_->format_key(index), std::move(record));
   // A gateway that has restored a missing file meanwhile may have read the log before this record.
@@ -183,7 +232,8 @@ void PublishedFiles::delete_shards(const Retirement& deletion, const ShardUsageR
     if (error.get_code() != ErrorCode::kStorageExhausted) throw;
     confirm_or_cancel();  // Only a deletion can make space for a record.
   }
-  obt::delete_shards(*store_, deletion.entries, *deletion.deletion_time, get_usage, record.retirement_name);
+  obt::delete_shards(*store_, deletion.entries, *deletion.deletion_time, get_usage, record.retirement_name,
+                     deletion.successor_prefix);
   store_->remove_record(pending_key);
 }
 
@@ -211,7 +261,7 @@ void PublishedFiles::delete_inbox_files(std::span<const TransferStatus> files, D
 
 std::uint64_t PublishedFiles::append_deletion_record(std::span<const TransferStatus> pushes,
                                                      DeletionKind kind, DeletionRecord& record,
-                                                     const BlockingJob& confirm_deletion) const {
+                                                     const DeletionCondition& condition) const {
   // The end of the log after a lost race, if no fence has been appended since the references were listed.
   // That listing is slow, and gateways that repeated it after each other's records would starve.
   std::optional<LogPosition> unfenced_end;
@@ -221,9 +271,10 @@ std::uint64_t PublishedFiles::append_deletion_record(std::span<const TransferSta
       const LogPosition end = known_end ? *known_end : apply_new_deletions();
       // Another gateway may have deleted the push for which a path was kept.
       if (!record.is_vanished && record.keys.size() < record.ids.size())
-        record = create_deletion_record(pushes, kind);
-      if (!known_end) require_unpulled_files(pushes);  // After `end` is read: see restore_references.h.
-      confirm_deletion();
+        record = create_deletion_record(pushes, kind, condition);
+      // After `end` is read: see restore_references.h.
+      if (!known_end) require_unpulled_files(pushes, condition);
+      condition.confirm_deletion();
       // After a lost response, append_record() reads this very record.
       const LogSegment<DeletionRecord> segment = deletions_->append_record(end, record);
       if (segment.records.empty() || segment.is_restarted) continue;
@@ -237,23 +288,22 @@ std::uint64_t PublishedFiles::append_deletion_record(std::span<const TransferSta
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kStorageExhausted || std::exchange(has_freed_space, true)) throw;
       // A full store accepts no restore either. After a crash here, the files count as vanished.
-      require_unpulled_files(pushes);
-      confirm_deletion();
+      require_unpulled_files(pushes, condition);
+      condition.confirm_deletion();
       remove_objects(*store_, record.keys);
     }
   }
 }
 
 void PublishedFiles::delete_unpulled_files(std::vector<TransferStatus>& files, DeletionKind kind,
-                                           const BlockingJob& confirm_deletion) const {
+                                           const DeletionCondition& condition) const {
   while (!files.empty()) {
     try {
-      return delete_files(files, kind, confirm_deletion);
+      return delete_files(files, kind, condition);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kAlreadyExists) throw;
-      const PulledFiles pulled_files = list_pulled_files();
-      if (std::erase_if(files, [&](const TransferStatus& file) { return is_pulled(file, pulled_files); }) ==
-          0)
+      const std::map<TransferId, TransferId> pull_ids = find_pulls(files, condition);
+      if (std::erase_if(files, [&](const TransferStatus& file) { return pull_ids.contains(file.id); }) == 0)
         throw;
     }
   }

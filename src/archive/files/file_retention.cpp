@@ -1,6 +1,5 @@
 #include "archive/files/file_retention.h"
 
-#include <climits>
 #include <deque>
 #include <ranges>
 #include <semaphore>
@@ -14,8 +13,6 @@ namespace {
 
 constexpr std::size_t kMaximumExpiredBatchSize = 1000;
 constexpr int kMaximumLargeHashCount = 4;  // Each can have 64 MiB of an S3 object in memory.
-// An unchanged file has half the evidence that a deletion needs, and one that has just been hashed all of it.
-constexpr int kRequiredEvidence = 2;
 
 struct KeptFileDeleted : std::exception {};
 
@@ -53,28 +50,21 @@ struct SurplusMember {
 using SurplusVisitor = std::function<bool(const GroupStep& step, std::span<const SurplusMember> members,
                                           std::uint64_t kept_count)>;
 
-// The ids of a run and of the runs that it continues. Only steps of one branch displace each other: a
-// satellite can deliver a higher attempt after the job has moved, and the moved job's run may be live.
+// A run and the runs that it continues. Only steps of one branch displace each other: a satellite can deliver
+// a higher attempt after the job has moved, and the moved job's run may be live.
 using Branch = std::set<std::string>;
 
 // Each run is in one branch, which is the first that continues it.
-std::vector<Branch> list_branches(const PublishedFiles& files, const GroupHistory& history) {
+std::vector<Branch> list_branches(HistoryRuns& runs) {
   std::vector<Branch> branches;
-  std::map<std::string, std::size_t> branch_indices;  // By run id, also of runs that only a lineage names.
-  std::optional<std::size_t> default_index;           // Of the first run without a lineage.
-  files.visit_group_steps(history, std::nullopt, [&](const std::vector<GroupStep>& steps) {
-    for (const GroupStep& step : steps) {
-      const GroupMember& label = step.get_label();
-      const std::size_t index =
-          branch_indices.try_emplace(label.run_id, default_index.value_or(branches.size())).first->second;
-      if (index == branches.size()) branches.emplace_back();
-      branches[index].insert(label.run_id);
-      if (label.lineage.empty() && !default_index) default_index = index;
-      for (const auto run_id : std::views::split(label.lineage, ','))
-        branch_indices.try_emplace(std::string(run_id.begin(), run_id.end()), index);
+  std::set<std::string> unassigned_keys(runs.keys.begin(), runs.keys.end());
+  for (const std::string& key : runs.keys) {
+    if (!unassigned_keys.contains(key)) continue;
+    Branch& branch = branches.emplace_back();
+    for (const std::string& ancestor : runs.graph.list_ancestors(key)) {
+      if (unassigned_keys.erase(ancestor) > 0) branch.insert(ancestor);
     }
-    return true;
-  });
+  }
   return branches;
 }
 
@@ -88,7 +78,7 @@ void visit_surplus_members(const PublishedFiles& files, const GroupRetention& gr
   // may have expired under a rule that keeps fewer steps.
   std::uint64_t position_count = 0;
   files.visit_group_steps(group.history, std::nullopt, [&](std::vector<GroupStep> steps) {
-    std::erase_if(steps, [&](const GroupStep& step) { return !branch.contains(step.get_label().run_id); });
+    std::erase_if(steps, [&](const GroupStep& step) { return !branch.contains(format_run_key(step)); });
     if (steps.empty()) return true;
     bool has_kept_step = false;
     for (const GroupStep& step : steps) {
@@ -148,116 +138,107 @@ class RetentionScan {
   }
 
  private:
+  // The files that stay, and in whose favor others expire.
   struct KeptFiles {
-    std::uint64_t required_count = 0;
     std::set<std::string> keys;  // Two pushes at one path count as one file.
     std::set<TransferId> push_ids;
-    int evidence = 0;
-
-    bool is_complete() const { return keys.size() >= required_count; }
+    std::vector<GroupStep> steps;
+    std::vector<CheckpointFile> hashed_files;  // The newest file, or the ranks of the newest step.
   };
 
   struct ExpiredFiles {
     const RetentionTask* task = nullptr;
-    std::set<TransferId> kept_ids;
+    KeptFiles kept_files;
     std::vector<TransferStatus> files;
-    std::vector<GroupStep> kept_steps;
   };
 
   void run_task(const RetentionTask& task) {
     if (has_failed_) return;
     try {
       if (task.group) {
-        for (const Branch& branch : list_branches(files_, task.group->history)) prune_branch(task, branch);
+        HistoryRuns runs = files_.list_runs(task.group->history);
+        for (const Branch& branch : list_branches(runs)) prune_branch(task, branch, runs.graph);
         return;
       }
-      std::uint64_t kept_count = task.rule.kept_count;
       bool has_expired_file = false;
-      visit_surplus_files(files_, task, [&](const TransferStatus& file, std::uint64_t newer_count) {
-        has_expired_file = is_deletable(file, task.rule);
-        // If a second file stays anyway, neither has to be hashed.
-        if (has_expired_file && kept_count == 1 && newer_count > 1) kept_count = 2;
+      visit_surplus_files(files_, task, [&](const TransferStatus& file, std::uint64_t) {
+        has_expired_file = has_expired(file, task.rule) && !is_pulled(file, {&file, 1});
         return !has_expired_file;
       });
-      if (has_expired_file) select_expired_files(task, kept_count);
+      if (has_expired_file) select_expired_files(task);
     } catch (const Error& error) {
       // A store can fail each request for one damaged object like an outage.
       record_error(error, /*is_fatal=*/error.get_code() != ErrorCode::kUnavailable);
     }
   }
 
-  void prune_branch(const RetentionTask& task, const Branch& branch) {
-    std::uint64_t first_kept_count = 0;  // Before the newest member that expires.
+  void prune_branch(const RetentionTask& task, const Branch& branch, RunGraph& runs) {
     std::uint64_t required_count = 0;
     visit_surplus_members(
         files_, *task.group, branch, count_any_step,
         [&](const GroupStep& step, std::span<const SurplusMember> members, std::uint64_t kept_count) {
-          for (const SurplusMember& member : select_deletable_members(step, members)) {
-            if (first_kept_count == 0) first_kept_count = kept_count;
-            required_count = std::max(required_count, std::min(member.rule.kept_count, kept_count));
-          }
+          for (const SurplusMember& member : select_deletable_members(step, members))
+            required_count = std::max({required_count, std::min(member.rule.kept_count, kept_count), 1UL});
           return true;
         });
-    if (first_kept_count == 0) return;
-    // If a second step stays anyway, neither has to be hashed.
-    first_kept_count = std::min<std::uint64_t>(first_kept_count, 2);
-    select_expired_members(task, branch, {first_kept_count}, std::max(required_count, first_kept_count));
+    if (required_count > 0) select_expired_members(task, branch, runs, required_count);
   }
 
-  // A restore needs every rank. A conflict must not seem to be resolved by the deletion of one of its files.
+  // A conflict must not seem to be resolved by the deletion of one of its files.
   std::vector<SurplusMember> select_deletable_members(const GroupStep& step,
-                                                      std::span<const SurplusMember> members) const {
+                                                      std::span<const SurplusMember> members) {
     std::vector<SurplusMember> deletable_members;
     for (const SurplusMember& member : members) {
-      if (is_deletable(*member.file, member.rule)) deletable_members.push_back(member);
+      if (has_expired(*member.file, member.rule)) deletable_members.push_back(member);
     }
-    const auto is_read_by_pull = [this](const TransferStatus& file) {
-      return is_pulled(file, pulled_files_);
-    };
-    if (std::ranges::any_of(step.members, is_read_by_pull) ||
+    if (deletable_members.empty() || is_pulled(*deletable_members.front().file, step.members) ||
         (deletable_members.size() < step.members.size() && step.get_state() == StepState::kConflict))
       return {};
     return deletable_members;
   }
 
-  void select_expired_members(const RetentionTask& task, const Branch& branch, KeptFiles kept_files,
+  void select_expired_members(const RetentionTask& task, const Branch& branch, RunGraph& runs,
                               std::uint64_t required_count) {
-    ExpiredFiles expired{&task};
+    KeptFiles kept_files;
+    Succession succession;
+    std::vector<TransferStatus> expired_files;
     const auto should_count = [&](const GroupStep& step) {
-      if (expired.kept_steps.size() >= required_count) return false;
-      std::optional<GroupStep> intact_step = check_kept_step(step, kept_files);
+      if (kept_files.steps.size() >= required_count) return false;
+      std::optional<GroupStep> intact_step = check_kept_step(step, /*must_hash=*/kept_files.steps.empty());
       if (!intact_step) return false;
-      expired.kept_steps.push_back(*std::move(intact_step));
+      if (kept_files.steps.empty()) {
+        for (const TransferStatus& member : intact_step->members)
+          kept_files.hashed_files.push_back(describe_checkpoint_file(member));
+        std::ranges::set_intersection(runs.list_ancestors(format_run_key(step)), branch,
+                                      std::back_inserter(kept_files.hashed_files.front().continued_runs));
+        succession = Succession(kept_files.hashed_files);
+      }
+      kept_files.steps.push_back(*std::move(intact_step));
       return true;
     };
     const auto expire_members = [&](const GroupStep& step, std::span<const SurplusMember> members,
                                     std::uint64_t) {
-      std::vector<SurplusMember> expired_members;
-      if (kept_files.evidence >= kRequiredEvidence) expired_members = select_deletable_members(step, members);
-      for (const SurplusMember& member : expired_members) expired.files.push_back(*member.file);
-      if (expired.files.size() >= kMaximumExpiredBatchSize / 2)
-        submit_existing_files({&task, {}, std::exchange(expired.files, {}), expired.kept_steps});
+      if (members.empty() || !succession.has_successor(describe_checkpoint_file(step.members.front())))
+        return true;
+      for (const SurplusMember& member : select_deletable_members(step, members))
+        expired_files.push_back(*member.file);
+      if (expired_files.size() >= kMaximumExpiredBatchSize / 2)
+        submit_existing_files({&task, kept_files, std::exchange(expired_files, {})});
       return true;
     };
     visit_surplus_members(files_, *task.group, branch, should_count, expire_members);
-    submit_existing_files(std::move(expired));
+    submit_existing_files({&task, std::move(kept_files), std::move(expired_files)});
   }
 
-  // Returns the step with one intact member for each rank, and adds the evidence of its weakest rank.
-  std::optional<GroupStep> check_kept_step(const GroupStep& step, KeptFiles& kept_files) {
+  // Returns the step with one intact member for each rank.
+  std::optional<GroupStep> check_kept_step(const GroupStep& step, bool must_hash) {
     GroupStep intact_step;
-    int evidence = INT_MAX;
     for (const StoredFileState& state : files_.inspect_objects(step.members, HashPolicy::kNeverHash)) {
-      const std::uint32_t rank = find_group_member(state.push)->rank;
-      KeptFiles rank_files = kept_files;
-      if (rank != intact_step.members.size() || state.condition == FileCondition::kLost ||
-          !check_kept_file(state, rank_files))
-        continue;
-      evidence = std::min(evidence, rank_files.evidence);
-      intact_step.members.push_back(state.push);
+      if (find_group_member(state.push)->rank == intact_step.members.size() &&
+          check_kept_file(state, must_hash))
+        intact_step.members.push_back(state.push);
     }
     if (intact_step.members.size() < step.get_label().rank_count) return std::nullopt;
-    kept_files.evidence = evidence;
     return intact_step;
   }
 
@@ -267,32 +248,46 @@ class RetentionScan {
     if (is_fatal) has_failed_ = true;
   }
 
-  bool is_deletable(const TransferStatus& file, const RetentionRule& rule) const {
+  bool has_expired(const TransferStatus& file, const RetentionRule& rule) const {
     const auto is_old = [&](const TransferStatus& push) {
       return get_publication_time(push) < *rule.published_before;
     };
-    return !is_pulled(file, pulled_files_) &&
-           (!rule.published_before ||
-            (is_old(file) && std::ranges::all_of(files_.list_other_pushes_at_path(file), is_old)));
+    return !rule.published_before ||
+           (is_old(file) && std::ranges::all_of(files_.list_other_pushes_at_path(file), is_old));
   }
 
-  void select_expired_files(const RetentionTask& task, std::uint64_t kept_count) {
-    KeptFiles kept_files{kept_count};
+  // A restore needs every file of a checkpoint.
+  bool is_pulled(const TransferStatus& expired_file, std::span<const TransferStatus> checkpoint) {
+    const auto has_pull = [this](const TransferStatus& file) {
+      return find_pull(file, pulled_files_).has_value();
+    };
+    if (std::ranges::none_of(checkpoint, has_pull)) return false;
+    run_callback([&] { options_.report_pulled_file(expired_file); });
+    return true;
+  }
+
+  void select_expired_files(const RetentionTask& task) {
+    const std::uint64_t kept_count = task.rule.kept_count;
+    KeptFiles kept_files;
     std::set<std::string> expired_keys;
     std::vector<TransferStatus> expired_files;
     files_.visit_indexed_files(task.stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> batch) {
       std::erase_if(batch, find_group_member);
       std::span<TransferStatus> remaining_files = batch;
-      while (!remaining_files.empty() && !kept_files.is_complete()) {
-        const std::size_t count = std::min<std::uint64_t>(remaining_files.size(),
-                                                          kept_files.required_count - kept_files.keys.size());
+      while (!remaining_files.empty() && kept_files.keys.size() < kept_count) {
+        const std::size_t count =
+            std::min<std::uint64_t>(remaining_files.size(), kept_count - kept_files.keys.size());
         add_kept_files(remaining_files.first(count), kept_files);
         remaining_files = remaining_files.subspan(count);
       }
+      Succession succession(kept_files.hashed_files);
       for (TransferStatus& file : remaining_files) {
         const std::string key = format_file_key(file);
         if (kept_files.keys.contains(key) || !expired_keys.insert(key).second) continue;
-        if (!is_deletable(file, task.rule)) continue;
+        if (!has_expired(file, task.rule) || is_pulled(file, {&file, 1})) continue;
+        if (kept_count > 0 && file.direction == Direction::kPush &&
+            !succession.has_successor(describe_checkpoint_file(file)))
+          continue;
         for (TransferStatus& push : files_.list_other_pushes_at_path(file)) {
           if (push.content->sha256 == file.content->sha256 && find_group_member(push) == nullptr)
             expired_files.push_back(std::move(push));
@@ -300,10 +295,10 @@ class RetentionScan {
         expired_files.push_back(std::move(file));
       }
       if (expired_files.size() >= kMaximumExpiredBatchSize / 2)
-        submit_existing_files({&task, kept_files.push_ids, std::exchange(expired_files, {})});
+        submit_existing_files({&task, kept_files, std::exchange(expired_files, {})});
       return true;
     });
-    submit_existing_files({&task, kept_files.push_ids, std::move(expired_files)});
+    submit_existing_files({&task, std::move(kept_files), std::move(expired_files)});
   }
 
   void report_damage(const TransferStatus& file, const std::string& reason) {
@@ -325,39 +320,37 @@ class RetentionScan {
       const std::string key = format_file_key(state.push);
       // A file of unproven order may be older than those with lower sequence numbers.
       if (!state.push.is_order_unproven && !kept_files.keys.contains(key) &&
-          check_kept_file(state, kept_files)) {
+          check_kept_file(state, /*must_hash=*/kept_files.keys.empty())) {
+        if (kept_files.keys.empty()) kept_files.hashed_files = {describe_checkpoint_file(state.push)};
         kept_files.keys.insert(key);
         kept_files.push_ids.insert(state.push.id);
       }
     }
   }
 
-  // Returns whether the file counts. It adds the file's evidence, or reports its damage.
-  bool check_kept_file(StoredFileState state, KeptFiles& kept_files) {
+  // Returns whether the file counts, and reports its damage.
+  bool check_kept_file(StoredFileState state, bool must_hash) {
     using enum FileCondition;
-    const bool needs_evidence = kept_files.evidence < kRequiredEvidence;
-    if (state.condition == kUnverified && !needs_evidence) state = verify_changed_file(state.push);
-    if (state.condition == kAbsent) return false;
+    must_hash = must_hash || has_failed_verification(state.push);
+    if (state.condition == kUnverified && !must_hash) state = verify_changed_file(state.push);
+    if (state.condition == kAbsent || state.condition == kLost) return false;
     if (state.condition == kUnavailable) throw Error(ErrorCode::kUnavailable, "{}", state.cause);
-    const bool is_unchanged = state.condition == kPresent;
-    const bool is_only_evidence = is_unchanged && needs_evidence && kept_files.required_count == 1;
-    const bool is_mirrored = is_only_evidence && options_.is_mirrored(state.push);
-    const bool should_hash = is_unchanged
-                                 ? is_only_evidence && !is_mirrored
-                                 : needs_evidence || !files_.list_other_pushes_at_path(state.push).empty();
+    const bool should_hash =
+        must_hash || (state.condition != kPresent && !files_.list_other_pushes_at_path(state.push).empty());
     const std::string reason = state.condition == kDamaged ? state.cause
                                : should_hash               ? hash_file(state.push)
                                                            : "";
     TransferStatus file = state.push;
     // It may have been deleted during a read.
     if (should_hash || !reason.empty()) files_.mark_absent_files({&file, 1});
-    if (file.is_deleted) return false;
-    if (!reason.empty()) {
-      report_damage(file, reason);
-      return false;
-    }
-    kept_files.evidence += should_hash || is_mirrored ? kRequiredEvidence : 1;
-    return true;
+    if (!file.is_deleted && !reason.empty()) report_damage(file, reason);
+    return !file.is_deleted && reason.empty();
+  }
+
+  bool has_failed_verification(const TransferStatus& file) {
+    const std::scoped_lock lock(verification_mutex_);
+    if (!failed_verifications_) failed_verifications_ = files_.list_failed_verifications();
+    return failed_verifications_->contains(to_string(file.id));
   }
 
   // The result is cached for the object's fingerprint, because all kept files differ after a restore.
@@ -406,18 +399,21 @@ class RetentionScan {
   }
 
   void visit_batch(std::vector<TransferStatus> batch, std::span<const ExpiredFiles> groups) {
+    DeletionCondition condition{[&] {
+      for (const ExpiredFiles& group : groups) confirm_kept_files(group);
+    }};
+    for (const ExpiredFiles& group : groups)
+      std::ranges::copy(group.kept_files.hashed_files, std::back_inserter(condition.successors));
     try {
-      visitor_(std::move(batch), [&] {
-        for (const ExpiredFiles& group : groups) confirm_kept_files(group);
-      });
+      visitor_(std::move(batch), condition);
     } catch (const KeptFileDeleted&) {
       for (const ExpiredFiles& group : groups) pending_tasks_.insert(group.task);
     }
   }
 
   void confirm_kept_files(const ExpiredFiles& group) const {
-    if (!files_.confirm_group_steps(group.kept_steps)) throw KeptFileDeleted();
-    std::set<TransferId> unconfirmed_ids = group.kept_ids;
+    if (!files_.confirm_group_steps(group.kept_files.steps)) throw KeptFileDeleted();
+    std::set<TransferId> unconfirmed_ids = group.kept_files.push_ids;
     if (unconfirmed_ids.empty()) return;
     files_.visit_indexed_files(group.task->stream, Catalog::Freshness::kAny,
                                [&](const std::vector<TransferStatus>& batch) {
@@ -452,6 +448,8 @@ class RetentionScan {
   const ExpiredFileVisitor& visitor_;
   const RetentionOptions& options_;
   const PulledFiles pulled_files_ = files_.list_pulled_files();
+  std::mutex verification_mutex_;
+  std::optional<std::set<std::string>> failed_verifications_;
   std::counting_semaphore<> large_hash_slots_{kMaximumLargeHashCount};
   std::atomic<bool> has_failed_ = false;
   std::mutex callback_mutex_;  // Guards the next two members while tasks run.
@@ -489,9 +487,7 @@ void visit_expired_members(const PublishedFiles& files, const std::string& group
                            const RetentionRule& rule, const ExpiredFileVisitor& visitor,
                            const RetentionOptions& options) {
   const auto find_rule = [&](const TransferStatus& member) {
-    const GroupMember& label = *find_group_member(member);
-    const bool matches_step =
-        !step || (step->number == label.step && step->run_id.value_or(label.run_id) == label.run_id);
+    const bool matches_step = !step || (step->number && step->matches_label(*find_group_member(member)));
     return matches_step && matches_member(member, query) ? std::optional(rule) : std::nullopt;
   };
   std::vector<RetentionTask> tasks;
@@ -507,7 +503,8 @@ std::optional<Duration> find_next_expiry_delay(const PublishedFiles& files, cons
     shortest_delay = std::min(delay, shortest_delay.value_or(delay));
   };
   if (task.group) {
-    for (const Branch& branch : list_branches(files, task.group->history)) {
+    HistoryRuns runs = files.list_runs(task.group->history);
+    for (const Branch& branch : list_branches(runs)) {
       visit_surplus_members(files, *task.group, branch, count_any_step,
                             [&](const GroupStep&, std::span<const SurplusMember> members, std::uint64_t) {
                               for (const SurplusMember& member : members) add_file(*member.file, member.rule);

@@ -23,28 +23,28 @@ struct RetentionTask {
   std::optional<GroupRetention> group;  // It replaces `stream` and `rule`.
 };
 
-// It passes confirm_kept_files to PublishedFiles::delete_files(), and does not catch its exception, which is
-// no Error. So if another deletion takes a kept file first, the streams of that batch are examined again.
+// It passes `condition` to PublishedFiles::delete_files(), and does not catch the exception of its
+// confirmation, which is no Error. So if another deletion takes a kept file first, the streams of that batch
+// are examined again.
 using ExpiredFileVisitor =
-    std::function<void(std::vector<TransferStatus> files, const BlockingJob& confirm_kept_files)>;
+    std::function<void(std::vector<TransferStatus> files, const DeletionCondition& condition)>;
 
 // No two calls of these functions, or of the visitor, overlap.
-using FileCheck = std::function<bool(const TransferStatus&)>;  // It may block, and is thread-safe.
-
 struct RetentionOptions {
   std::function<void()> check_cancellation = [] {};  // See PublishedFiles::verify_file().
   // For each damaged file that does not count toward kept_count. Such a file does not expire.
   std::function<void(const TransferStatus&, const std::string& reason)> report_damage = [](auto&&...) {};
-  FileCheck is_mirrored = [](const TransferStatus&) { return false; };
+  // For each file that has expired, but stays while a pull reads it or its step.
+  std::function<void(const TransferStatus&)> report_pulled_file = [](auto&&...) {};
   int thread_count = 1;
 };
 
 inline constexpr int kRetentionThreadCount = 32;  // A stream's time is mostly the latency of the store.
 
-// A push expires only behind kept_count files that are complete and whose order is proven. One of them has
-// just been hashed, or is in the mirror too, or two have not been written since their verification. The
-// catalog only proposes files, and a stream for which it proposes none costs no request to the store. A batch
-// may have files of several streams.
+// A push expires only behind kept_count files that are complete and whose order is proven. The newest of them
+// has just been hashed, and so has each whose last verification has failed. The catalog only proposes files,
+// and a stream for which it proposes none costs no request to the store. A batch may have files of several
+// streams.
 void visit_expired_files(const PublishedFiles& files, std::span<const RetentionTask> tasks,
                          const ExpiredFileVisitor& visitor, const RetentionOptions& options = {});
 // The same for each stream that `query` selects, and for the members of groups in them.

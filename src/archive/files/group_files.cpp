@@ -15,6 +15,20 @@ const TransferStatus& select_rank_file(std::span<const TransferStatus> files) {
 
 bool is_complete_step(const GroupStep& step) { return step.get_state() == StepState::kComplete; }
 
+// The newest complete step, and that of each run that has diverged from it.
+std::vector<GroupStep> select_latest_steps(HistoryRuns runs) {
+  std::vector<GroupStep>& steps = runs.newest_complete_steps;
+  std::vector<std::string> keys;
+  keys.reserve(steps.size());
+  for (const GroupStep& step : steps) keys.push_back(format_run_key(step));
+  const std::vector<std::string> diverged_keys = runs.graph.list_diverged_runs(keys);
+  std::erase_if(steps, [&](const GroupStep& step) {
+    const std::string key = format_run_key(step);
+    return key != keys.front() && std::ranges::count(diverged_keys, key) == 0;
+  });
+  return std::move(steps);
+}
+
 }  // namespace
 
 std::vector<TransferStatus> select_rank_files(const GroupStep& step) {
@@ -45,19 +59,55 @@ void PublishedFiles::visit_group_steps(const GroupHistory& history, std::optiona
   }
 }
 
+std::string format_run_key(const GroupStep& step) {
+  return format_run_key(describe_checkpoint_file(step.members.front()));
+}
+
+HistoryRuns PublishedFiles::list_runs(const GroupHistory& history) const {
+  HistoryRuns runs;
+  std::map<std::string, bool> has_complete_step;  // By the key of the run.
+  visit_group_steps(history, std::nullopt, [&](std::vector<GroupStep> steps) {
+    for (GroupStep& step : steps) {
+      for (const TransferStatus& member : step.members)
+        runs.graph.add_member(describe_checkpoint_file(member));
+      const auto [run, is_new] = has_complete_step.try_emplace(format_run_key(step));
+      if (is_new) runs.keys.push_back(run->first);
+      if (is_complete_step(step) && !std::exchange(run->second, true))
+        runs.newest_complete_steps.push_back(std::move(step));
+    }
+    return true;
+  });
+  return runs;
+}
+
+std::string PublishedFiles::format_unique_step_path(const GroupMember& label) const {
+  std::size_t match_count = 0;
+  for (const GroupHistory& history : list_groups({.group = label.group}).histories) {
+    visit_group_steps(history, label.step, [&](const std::vector<GroupStep>& steps) {
+      for (const GroupStep& step : steps) match_count += step.get_label().run_id == label.run_id;
+      return true;
+    });
+  }
+  return format_step_path(label, /*is_exact=*/match_count > 1);
+}
+
 std::vector<GroupStep> PublishedFiles::select_indexed_steps(const std::string& group,
                                                             const StepSelector& selector) const {
   std::vector<GroupStep> complete_steps;
   std::vector<GroupStep> unusable_steps;
   for (const GroupHistory& history : list_groups({.group = group}).histories) {
+    if (!selector.number) {
+      std::ranges::move(select_latest_steps(list_runs(history)), std::back_inserter(complete_steps));
+      continue;
+    }
     visit_group_steps(history, selector.number, [&](std::vector<GroupStep> steps) {
       for (GroupStep& step : steps) {
-        if (selector.run_id && selector.run_id != step.get_label().run_id) continue;
+        if (!selector.matches_label(step.get_label())) continue;
         if (is_complete_step(step)) {
           complete_steps.push_back(std::move(step));
           return false;
         }
-        if (selector.number) unusable_steps.push_back(std::move(step));
+        unusable_steps.push_back(std::move(step));
       }
       return true;
     });
@@ -99,6 +149,15 @@ std::optional<std::string> explain_unusable_steps(std::span<const GroupStep> ste
   if (step.get_state() == StepState::kIncomplete)
     return fmt::format("{} is incomplete: it awaits ranks [{}]", path,
                        fmt::join(step.list_awaited_ranks(), ", "));
+  if (steps.size() > 1 && steps[1].get_label().history_id == step.get_label().history_id) {
+    std::vector<std::string> paths;
+    for (const GroupStep& other : steps) paths.push_back(format_step_path(other.get_label()));
+    return fmt::format(
+        "{} are the newest steps of runs that have diverged, as when a satellite delivers steps after its "
+        "job "
+        "has moved: select one by that path, or `obt rm` the steps of the abandoned runs",
+        fmt::join(paths, " and "));
+  }
   if (steps.size() > 1) {
     return fmt::format(
         "{} and {} have no known order, because a launch has started without the group's newest step: select "

@@ -1,8 +1,11 @@
 #include "archive/files/published_files.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "archive/files/catalog_indexer.h"
+#include "archive/files/directory_members.h"
 #include "archive/files/slice_verification.h"
 #include "archive/publication/publication_log.h"
 #include "archive/shards/shard_records.h"
@@ -18,6 +21,8 @@ namespace {
 constexpr std::size_t kMaximumBatchSize = 1000;
 constexpr std::size_t kMaximumPageSize = 16'384;
 constexpr std::size_t kMaximumSkippedFileCount = 32;  // It bounds the store requests of a metrics request.
+// An empty record for each push whose last verification has failed, by its id.
+constexpr const char* kFailedVerificationsKey = "failed_verifications";
 constexpr std::size_t kMaximumPushesPerSequence = 4;  // Each unnoticed restore can add one.
 
 // Advances `query` to the following page. A resent base is a transfer, but no published file: only
@@ -389,9 +394,35 @@ void PublishedFiles::read_file(const TransferStatus& file, Range range, const By
   store_->read_object_range(descriptor, range, sink);
 }
 
+// A record only makes a policy hash the file, so one that outlasts its damage costs no more than that.
 std::string PublishedFiles::verify_file(const TransferStatus& file,
                                         const std::function<void()>& check_cancellation) const {
+  std::string reason = find_content_damage(file, check_cancellation);
+  if (file.direction != Direction::kPush) return reason;
+  const std::string key = fmt::format("{}/{}", kFailedVerificationsKey, to_string(file.id));
   try {
+    if (!reason.empty()) {
+      store_->create_record(key, {});
+    } else if (store_->read_record(key)) {
+      store_->remove_record(key);
+    }
+  } catch (const Error& error) {  // A store that takes no writes can still be verified.
+    spdlog::warn("event=verification_not_recorded path={} error={}", file.path, error.what());
+  }
+  return reason;
+}
+
+std::set<std::string> PublishedFiles::list_failed_verifications() const {
+  const std::vector<std::string> ids = store_->list_children(kFailedVerificationsKey);
+  return {ids.begin(), ids.end()};
+}
+
+std::string PublishedFiles::find_content_damage(const TransferStatus& file,
+                                                const std::function<void()>& check_cancellation) const {
+  try {
+    // Nodes up to release 0.5.0 accept any bytes as a directory, and only a directory store unpacks them.
+    if (file.content->is_directory && store_->is_remote())
+      list_directory_members(*store_, describe_object(file), *file.content);
     if (verify_slices(*store_, describe_object(file), *file.content, check_cancellation)) return "";
     ChunkPipeline chunks({});
     read_file(file, {0, file.content->size_bytes}, [&](ByteView bytes) {

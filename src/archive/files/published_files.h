@@ -19,8 +19,29 @@ struct FilePage : CatalogPage {
   std::size_t absent_count = 0;  // Files that the page omits although no deletion is recorded.
 };
 
-using PulledFiles = std::map<Sha256Digest, TransferId>;  // With a pending pull of each.
-bool is_pulled(const TransferStatus& file, const PulledFiles& pulled_files);
+// What a policy's deletion depends on.
+struct DeletionCondition {
+  // It may throw. It is called after the end of the deletion log has been read, so it sees whatever preceded
+  // a fence_deletions().
+  BlockingJob confirm_deletion = [] {};
+  std::vector<CheckpointFile> successors;  // They have just been hashed.
+};
+
+// A pending pull of each file, by its digest and key. The key is empty if release 0.5.0 has not recorded it.
+using PulledFiles = std::map<std::pair<Sha256Digest, std::string>, TransferId>;
+std::optional<TransferId> find_pull(const TransferStatus& file, const PulledFiles& pulled_files);
+
+CheckpointFile describe_checkpoint_file(const TransferStatus& file);
+inline ObjectDescriptor describe_object(const CheckpointFile& file) {
+  return {file.key, file.sha256, file.is_directory};
+}
+
+struct HistoryRuns {
+  RunGraph graph;
+  std::vector<std::string> keys;                 // The run with the newest step is first.
+  std::vector<GroupStep> newest_complete_steps;  // Of each run that has one, the newest first.
+};
+std::string format_run_key(const GroupStep& step);
 
 // One member for each rank that `step` has.
 std::vector<TransferStatus> select_rank_files(const GroupStep& step);
@@ -82,7 +103,9 @@ class PublishedFiles {
   void read_file(const TransferStatus& file, Range range, const ByteSink& sink) const;
   // Hashes the stored bytes. Returns why they are not intact, or an empty string. check_cancellation() is
   // called for each block, by one thread at a time, and may throw kUnavailable.
+  // The archive remembers a failure until the file passes again.
   std::string verify_file(const TransferStatus& file, const std::function<void()>& check_cancellation) const;
+  std::set<std::string> list_failed_verifications() const;  // The transfer ids, as text.
 
   // In group_files.cpp. Archive only.
   void read_all_logs() const;  // Of publications and deletions. A group's members can be in any of them.
@@ -91,23 +114,24 @@ class PublishedFiles {
   // runs that have one attempt and number are visited together.
   void visit_group_steps(const GroupHistory& history, std::optional<std::uint64_t> number,
                          const std::function<bool(std::vector<GroupStep>)>& visitor) const;
-  // Reads all logs, and returns the newest complete match of each history. If there is none, it returns the
-  // unusable steps with selector.number. is_deleted marks the members that the store lacks.
+  HistoryRuns list_runs(const GroupHistory& history) const;
+  // Reads all logs, and returns the newest complete match of each history, and for `latest` of each run that
+  // has diverged. If there is none, it returns the unusable steps with selector.number. is_deleted marks the
+  // members that the store lacks.
   std::vector<GroupStep> select_group_steps(const std::string& group, const StepSelector& selector) const;
+  // A path that selects no other step, even if a run id was used again.
+  std::string format_unique_step_path(const GroupMember& label) const;
   // Reads the logs of their members. Returns whether each is still complete, with those members.
   bool confirm_group_steps(std::span<const GroupStep> steps) const;
 
   // In file_deletion.cpp.
   PulledFiles list_pulled_files() const;
-  // Throws kAlreadyExists if a pending pull reads one of them. confirm_deletion() may throw too. It is called
-  // after the end of the deletion log has been read, so it sees whatever preceded a fence_deletions().
-  void delete_files(
-      std::span<const TransferStatus> files, DeletionKind kind = DeletionKind::kRemoval,
-      const BlockingJob& confirm_deletion = [] {}) const;
+  // Throws kAlreadyExists if a pending pull reads one of them.
+  void delete_files(std::span<const TransferStatus> files, DeletionKind kind = DeletionKind::kRemoval,
+                    const DeletionCondition& condition = {}) const;
   // Erases the files that a pull reads from `files` instead.
-  void delete_unpulled_files(
-      std::vector<TransferStatus>& files, DeletionKind kind = DeletionKind::kRemoval,
-      const BlockingJob& confirm_deletion = [] {}) const;
+  void delete_unpulled_files(std::vector<TransferStatus>& files, DeletionKind kind = DeletionKind::kRemoval,
+                             const DeletionCondition& condition = {}) const;
   // Archive only. The deletion log orders it among the others: confirm_deletion() sees the effect of each
   // earlier deletion of shards, and may throw.
   void delete_shards(
@@ -133,15 +157,22 @@ class PublishedFiles {
   void apply_deletions(const LogSegment<DeletionRecord>& segment) const;
   // The keys of `pushes` that another undeleted push needs. It reads their logs and the deletions first.
   std::set<std::string> list_needed_keys(std::span<const TransferStatus> pushes) const;
-  DeletionRecord create_deletion_record(std::span<const TransferStatus> pushes, DeletionKind kind) const;
+  DeletionRecord create_deletion_record(std::span<const TransferStatus> pushes, DeletionKind kind,
+                                        const DeletionCondition& condition) const;
   // Returns the record's index. It updates `record` if other deletions precede it.
   std::uint64_t append_deletion_record(std::span<const TransferStatus> pushes, DeletionKind kind,
-                                       DeletionRecord& record, const BlockingJob& confirm_deletion) const;
+                                       DeletionRecord& record, const DeletionCondition& condition) const;
   void remove_returned_file(const TransferStatus& file) const;
   void finish_last_shard_deletion(std::uint64_t end_index) const;
   DeletionRecord omit_needed_paths(DeletionRecord record) const;
   void delete_inbox_files(std::span<const TransferStatus> files, DeletionKind kind) const;
-  void require_unpulled_files(std::span<const TransferStatus> files) const;
+  // A restore needs every rank, so for a policy the pull of one member protects its whole step.
+  std::map<TransferId, TransferId> find_pulls(std::span<const TransferStatus> files,
+                                              const DeletionCondition& condition) const;
+  void require_unpulled_files(std::span<const TransferStatus> files,
+                              const DeletionCondition& condition) const;
+  std::string find_content_damage(const TransferStatus& file,
+                                  const std::function<void()>& check_cancellation) const;
   // Visits the matches for which the store contradicts query.is_deleted.
   void visit_contradicted_files(CatalogQuery query, const BatchVisitor& visitor) const;
 

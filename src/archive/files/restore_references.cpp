@@ -43,7 +43,7 @@ bool is_ticket_logged(ObjectStore& store, const RestoreReference& reference) {
 
 bool is_pull_pending(ObjectStore& store, const Catalog& catalog, const RestoreReference& reference) {
   if (const std::optional<TransferStatus> status = catalog.read_status(reference.pull_id))
-    return !is_final(status->state);
+    return reads_its_source(*status);
   try {
     return is_ticket_logged(store, reference);
   } catch (const Error& error) {

@@ -18,10 +18,17 @@ struct RestoreReference {
   std::optional<std::uint64_t> ticket_index;
   std::string log_key;
   std::optional<Sha256Digest>
-      base_sha256;  // Keeps the restore's delta, but not the visible file of its base.
+      base_sha256;       // Keeps the restore's delta, but not the visible file of its base.
+  std::string file_key;  // Empty up to release 0.5.0.
 
-  OBT_FIELDS(pull_id, sha256, ticket_index, log_key, base_sha256)
+  OBT_FIELDS(pull_id, sha256, ticket_index, log_key, base_sha256, file_key)
 };
+
+// No gateway serves a pull whose abandonment is recorded, although it is pending until its node's next
+// contact.
+inline bool reads_its_source(const TransferStatus& pull) {
+  return !is_final(pull.state) && pull.reason.code != ReasonCode::kAbandonmentRequested;
+}
 
 // All block and throw Error.
 void create_restore_reference(ObjectStore& store, const RestoreReference& reference);

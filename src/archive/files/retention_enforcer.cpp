@@ -12,9 +12,10 @@ constexpr ProblemKind kRetentionFailed{"retention_failed", Severity::kWarning};
 constexpr ProblemKind kRetentionSuspended{"retention_suspended", Severity::kWarning};
 constexpr ProblemKind kKeptFileDamaged{"kept_file_damaged", Severity::kCritical};
 constexpr std::string_view kRetentionCursorsRecord = "retention_cursors";
+constexpr const char* kWaitSubject = "stations";
 constexpr Duration kEnforcementInterval = 5s;
 constexpr Duration kDamageCheckInterval = 10min;
-// No cursor shows that a pull has ended, or that another gateway has written a log of a former name.
+// No cursor shows that another gateway has written a log of a former name.
 constexpr Duration kCursorLifetime = 1h;
 
 RetentionRule create_retention_rule(const RetentionPolicy& policy, WallTime now) {
@@ -25,13 +26,14 @@ RetentionRule create_retention_rule(const RetentionPolicy& policy, WallTime now)
 
 RetentionEnforcer::RetentionEnforcer(const NodeContext& context, const PeerTable& peers, Catalog& catalog,
                                      std::shared_ptr<ObjectStore> store,
-                                     std::function<bool()> can_read_archive, FileCheck is_mirrored)
+                                     std::function<bool()> can_read_archive,
+                                     std::function<DeletionClearance()> get_clearance)
     : context_(context),
       peers_(peers),
       catalog_(catalog),
       store_(std::move(store)),
       can_read_archive_(std::move(can_read_archive)),
-      is_mirrored_(std::move(is_mirrored)),
+      get_clearance_(std::move(get_clearance)),
       job_(context.loop, context.problems,
            {.problem_kind = kRetentionFailed,
             .action = "apply the retention rules",
@@ -47,13 +49,17 @@ RetentionEnforcer::RetentionEnforcer(const NodeContext& context, const PeerTable
 JobAttempt RetentionEnforcer::prepare_enforcement() {
   job_.schedule_attempt(kEnforcementInterval);
   if (!can_read_archive_()) return {};
-  if (const WallTime now = context_.get_wall_time();
-      now < clearing_time_ || now >= clearing_time_ + kCursorLifetime) {
+  const DeletionClearance clearance = get_clearance_();
+  const WallTime now = clearance.get_expiry_time(context_.get_wall_time());
+  const NodeNames previous_names = std::exchange(node_names_, list_orbital_names(context_.cluster));
+  policies_.set_node_names(node_names_);
+  if (now < clearing_time_ || now >= clearing_time_ + kCursorLifetime ||
+      (!previous_names.empty() && previous_names != node_names_)) {
     clearing_time_ = now;
     clear_cursors();
     log_names_.reset();
   }
-  Assignment assignment{.time = context_.get_wall_time()};
+  Assignment assignment{.time = now, .clearance = clearance};
   if (!policies_.get_policies().empty()) {
     const std::vector<NodeId> nodes = context_.cluster.list_nodes(Role::kOrbital);
     const auto is_owned = [this](NodeId node) { return peers_.select_gateway(node) == context_.self; };
@@ -90,6 +96,13 @@ void RetentionEnforcer::store_cursors() {
 void RetentionEnforcer::enforce_policies(Assignment assignment) {
   policies_.read_new_records();
   if (std::exchange(applied_position_, policies_.get_position()) != policies_.get_position()) clear_cursors();
+  const bool needs_clock =
+      std::ranges::any_of(std::views::values(policies_.get_policies()),
+                          [](const RetentionPolicy& policy) { return policy.minimum_age.has_value(); });
+  wait_cause_ = policies_.get_policies().empty() ? "" : assignment.clearance.store_doubt;
+  if (wait_cause_.empty() && needs_clock && !assignment.clearance.clock_offset)
+    wait_cause_ = kUnconfirmedClockText;
+  if (!wait_cause_.empty()) return;
   if (assignment.configured_names) {
     if (!log_names_) log_names_ = store_->list_children(kPublicationLogsKey);
     for (const std::string& name : *log_names_) {
@@ -134,11 +147,11 @@ void RetentionEnforcer::select_tasks(const std::string& node_name, WallTime now,
   std::map<std::string, StreamCursor> previous_cursors = std::exchange(cursor.streams, {});
   for (const CatalogStream& stream :
        files_.list_streams({.node_name = node_name, .direction = Direction::kPush})) {
-    const RetentionPolicy* policy = policies_.find_policy(node_name, stream.name);
-    if (policy == nullptr) continue;
     const std::vector<TransferStatus> newest_files =
         catalog_.list_files(stream, UINT64_MAX, 1, Catalog::Freshness::kAny);
-    if (newest_files.empty()) continue;
+    const RetentionPolicy* policy =
+        newest_files.empty() ? nullptr : policies_.find_policy(newest_files.front());
+    if (policy == nullptr) continue;
     StreamCursor& stream_cursor = cursor.streams[stream.name] = std::move(previous_cursors[stream.name]);
     if (now < stream_cursor.due_time &&
         (stream_cursor.ignores_new_files || stream_cursor.newest_sequence == newest_files.front().sequence))
@@ -169,8 +182,7 @@ RetentionEnforcer::GroupCursors RetentionEnforcer::select_group_tasks(const Assi
     if (assignment.time < cursor.due_time || !assignment.node_names.contains(cursor.node_name)) continue;
     if (!policies) policies = std::make_shared<RetentionTable>(policies_);
     const auto find_rule = [policies, now = assignment.time](const TransferStatus& member) {
-      const RetentionPolicy* policy =
-          policies->find_policy(member.node_name, member.stream, find_group_member(member)->group);
+      const RetentionPolicy* policy = policies->find_policy(member, find_group_member(member)->group);
       return policy != nullptr ? std::optional(create_retention_rule(*policy, now)) : std::nullopt;
     };
     next_cursors[history] = {cursor.node_name, WallTime::max()};
@@ -189,24 +201,38 @@ void RetentionEnforcer::run_tasks(std::span<const RetentionTask> tasks, NodeCurs
     if (policies_.get_position() != applied_position_)
       throw Error(ErrorCode::kUnavailable, "they have changed");
   };
-  const auto delete_batch = [&](std::vector<TransferStatus> files, const BlockingJob& confirm_kept_files) {
-    files_.delete_unpulled_files(files, DeletionKind::kRemoval, [&] {
-      confirm_policies();
-      confirm_kept_files();
+  const auto update_cursor = [&](const TransferStatus& file, const auto& update) {
+    const GroupMember* label = find_group_member(file);
+    label != nullptr ? update(group_cursors.at({label->group, label->history_id}))
+                     : update(cursors.at(file.node_name).streams.at(file.stream));
+  };
+  // No cursor shows that a pull has ended. A damaged file must not be hashed in each round.
+  const auto report_pulled_file = [&](const TransferStatus& file) {
+    update_cursor(file, [&](auto& cursor) {
+      if (cursor.damage_reasons.empty()) cursor.due_time = now;
     });
   };
+  const auto delete_batch = [&](const std::vector<TransferStatus>& files,
+                                const DeletionCondition& condition) {
+    const auto confirm_deletion = [&] {
+      confirm_policies();
+      condition.confirm_deletion();
+    };
+    std::vector<TransferStatus> deleted_files = files;
+    files_.delete_unpulled_files(deleted_files, DeletionKind::kRemoval,
+                                 {confirm_deletion, condition.successors});
+    if (deleted_files.size() < files.size()) std::ranges::for_each(files, report_pulled_file);
+  };
   const auto report_damage = [&](const TransferStatus& file, const std::string& reason) {
-    const auto add_damage = [&](auto& cursor) {
+    update_cursor(file, [&](auto& cursor) {
       cursor.damage_reasons[file.path] = reason;
       cursor.due_time = now + kDamageCheckInterval;
-    };
-    const GroupMember* label = find_group_member(file);
-    label != nullptr ? add_damage(group_cursors.at({label->group, label->history_id}))
-                     : add_damage(cursors.at(file.node_name).streams.at(file.stream));
+    });
   };
-  visit_expired_files(
-      files_, tasks, delete_batch,
-      {.report_damage = report_damage, .is_mirrored = is_mirrored_, .thread_count = kRetentionThreadCount});
+  visit_expired_files(files_, tasks, delete_batch,
+                      {.report_damage = report_damage,
+                       .report_pulled_file = report_pulled_file,
+                       .thread_count = kRetentionThreadCount});
   for (const RetentionTask& task : tasks) {
     const std::optional<Duration> delay = find_next_expiry_delay(files_, task);
     if (!delay) continue;
@@ -243,6 +269,15 @@ void RetentionEnforcer::report_problems() {
   }
   for (const std::string& path : obsolete_paths) context_.problems.clear_problem(kKeptFileDamaged, path);
 
+  if (wait_cause_.empty()) {
+    context_.problems.clear_problem(kRetentionSuspended, kWaitSubject);
+  } else {
+    context_.problems.report_problem(
+        kRetentionSuspended,
+        {.subject = kWaitSubject,
+         .message = "retention deletes nothing yet, because " + wait_cause_,
+         .remedy = "Bring the stations into contact, or `obt decommission` those that are lost."});
+  }
   const auto suspended_count =
       std::ranges::count_if(std::views::values(policies_.get_policies()),
                             std::bind_front(&RetentionPolicies::is_suspended, &policies_));

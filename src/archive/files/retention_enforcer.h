@@ -2,6 +2,7 @@
 // work: any number of gateways may prune one stream. See journal/retention.md.
 #pragma once
 
+#include "archive/files/deletion_clearance.h"
 #include "archive/files/file_retention.h"
 #include "archive/files/retention_policies.h"
 #include "base/core/retried_job.h"
@@ -14,7 +15,7 @@ class RetentionEnforcer {
   // can_read_archive is false while the gateway catches up, or its store has a fault other than being full.
   RetentionEnforcer(const NodeContext& context, const PeerTable& peers, Catalog& catalog,
                     std::shared_ptr<ObjectStore> store, std::function<bool()> can_read_archive,
-                    FileCheck is_mirrored);
+                    std::function<DeletionClearance()> get_clearance);
 
  private:
   // A stream is examined again only if it has a newer file, or when a time is reached.
@@ -55,6 +56,7 @@ class RetentionEnforcer {
     // Set for one gateway, which also takes the logs of all other names: those of renamed and removed nodes.
     std::optional<std::set<std::string>> configured_names;
     WallTime time;
+    DeletionClearance clearance;
   };
 
   JobAttempt prepare_enforcement();
@@ -76,10 +78,12 @@ class RetentionEnforcer {
   const std::shared_ptr<ObjectStore> store_;
   const PublishedFiles files_{catalog_, store_};
   const std::function<bool()> can_read_archive_;
-  const FileCheck is_mirrored_;
+  const std::function<DeletionClearance()> get_clearance_;
   std::set<std::string> damaged_paths_;
   // The loop's thread reads these only between attempts.
-  RetentionPolicies policies_{*store_};
+  RetentionPolicies policies_{*store_, catalog_};
+  std::string wait_cause_;  // Why the last attempt has applied no policy.
+  NodeNames node_names_;
   LogPosition applied_position_;
   WallTime clearing_time_;  // Of the cursors.
   bool have_cursors_changed_ = false;

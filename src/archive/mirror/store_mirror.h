@@ -104,6 +104,7 @@ class StoreMirror {
     std::uint64_t window_size = 1;           // A record that keeps failing must not repeat much other work.
     std::uint64_t awaiting_end_index = 0;    // awaited_ends covers the deletions before it.
     std::map<std::string, std::uint64_t> awaited_ends;
+    std::vector<CheckpointFile> successors;  // Their commits precede awaited_ends.
   };
 
   struct DamagedFile {
@@ -135,8 +136,15 @@ class StoreMirror {
   bool repair_file(const std::string& node_name, const std::string& key, const Manifest& manifest);
   // In deletion_mirroring.cpp.
   std::uint64_t copy_deletions(LogState& log, std::uint64_t first_index, const UnwrittenRecords& records);
-  std::map<std::string, std::uint64_t> list_ends_to_await(const UnwrittenRecords& records);
+  std::map<std::string, std::uint64_t> list_ends_to_await(const UnwrittenRecords& records,
+                                                          std::span<const CheckpointFile> successors);
+  bool add_current_successors(std::span<const CheckpointFile> deleted_files,
+                              std::vector<CheckpointFile>& successors);
+  std::set<std::string> list_unreplaced_keys(const DeletionRecord& record,
+                                             std::span<const CheckpointFile> successors);
   void remove_deleted_files(const std::string& key, const Bytes& bytes);
+  void remove_deleted_files(const std::string& key, DeletionRecord record,
+                            const std::set<std::string>& kept_keys);
   bool free_deleted_files();
 
   const MirrorEnvironment environment_;

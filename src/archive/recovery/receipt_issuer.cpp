@@ -8,7 +8,6 @@ namespace {
 
 // A faulty node must not use up the epoch numbers, which tickets have 20 bits for.
 constexpr std::uint64_t kMaximumLostEpochCount = 256;
-constexpr std::size_t kWitnessesPerRole = 4;  // Stations, and other gateways, that get the receipts of a log.
 
 }  // namespace
 
@@ -40,6 +39,7 @@ void ReceiptIssuer::handle_report(const MessageOrigin& origin, const ReceiptRepo
       }))
     throw Error(ErrorCode::kMalformedData, "node {} reports invalid receipts", origin.node);
   reported_peers_.insert(origin.node);
+  if (!confirming_peers_.contains(origin.node)) uncompared_reports_.try_emplace(origin.node);
   if (has_superseded_receipt(report.receipts)) unanswered_reports_[origin.node] = report.receipts;
   if (monitor_.get_failed_receipts().size() == kMaximumReceiptCount) return;
   for (const Receipt& receipt : report.receipts) {
@@ -69,7 +69,20 @@ std::map<NodeId, std::vector<Receipt>> ReceiptIssuer::assign_raised_receipts() {
   return assigned_receipts;
 }
 
+// The probe that has just ended may have begun before a report.
+void ReceiptIssuer::record_confirmations() {
+  if (uncompared_reports_.empty() || !monitor_.has_current_store() || !monitor_.get_failed_receipts().empty())
+    return;
+  const bool is_all_verified = registry_.list_unverified_receipts().empty();
+  for (auto& [peer, precedes_probe] : uncompared_reports_) {
+    if (std::exchange(precedes_probe, true) || is_all_verified) confirming_peers_.insert(peer);
+  }
+  std::erase_if(uncompared_reports_,
+                [this](const auto& entry) { return confirming_peers_.contains(entry.first); });
+}
+
 void ReceiptIssuer::send_updates() {
+  record_confirmations();
   // The other gateways verify the evidence themselves, and stop too.
   if (const std::vector<Receipt>& evidence = monitor_.get_failed_receipts(); !evidence.empty()) {
     for (const NodeId gateway : peers_.get_open_gateways())

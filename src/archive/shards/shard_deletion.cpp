@@ -59,10 +59,10 @@ void record_shard_deletion(ObjectStore& store, const std::string& name, const Re
 }
 
 void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time,
-                   const ShardUsageReader& get_usage, std::string name) {
+                   const ShardUsageReader& get_usage, std::string name, std::string successor_prefix) {
   OBT_CHECK(!entries.empty());
   if (name.empty()) name = store.create_staging_name();
-  const Retirement deletion{{entries.begin(), entries.end()}, time};
+  const Retirement deletion{{entries.begin(), entries.end()}, time, std::move(successor_prefix)};
   const auto create_retirement = [&] {
     store.create_record(join_key(kShardRetirementsKey, name), encode_record(deletion));
   };

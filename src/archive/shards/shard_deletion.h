@@ -10,8 +10,11 @@ namespace obt {
 struct Retirement {
   std::vector<ShardEntry> entries;
   std::optional<WallTime> deletion_time;  // Absent if the entries were replaced.
+  // Set if a rule has deleted them in favor of later shards below this prefix. Release 0.5.0 did not record
+  // it.
+  std::string successor_prefix;
 
-  OBT_FIELDS(entries, deletion_time)
+  OBT_FIELDS(entries, deletion_time, successor_prefix)
 };
 
 struct ShardRetentionRule {
@@ -25,7 +28,8 @@ void request_collection(ObjectStore& store, std::vector<ShardEntry> replaced_ent
 // it also removes the names and the content that get_usage() does not need. `name` is that of the Retirement,
 // or empty for a new one.
 void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time,
-                   const ShardUsageReader& get_usage, std::string name = "");
+                   const ShardUsageReader& get_usage, std::string name = "",
+                   std::string successor_prefix = "");
 void record_shard_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion);
 // Deletes `entry` and the earlier versions of its name without a write. Does nothing, and returns false, if
 // one of their records has a payload of `usage`.

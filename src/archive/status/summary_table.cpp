@@ -56,6 +56,17 @@ std::vector<NodeSummary> SummaryTable::list_summaries() const {
   return summaries;
 }
 
+std::optional<Duration> SummaryTable::find_fleet_clock_offset() const {
+  std::vector<Duration> differences;
+  for (const auto& [node, entry] : entries_) {
+    if (entry.clock_difference && node != context_.self) differences.push_back(*entry.clock_difference);
+  }
+  if (differences.empty()) return std::nullopt;
+  const auto median = differences.begin() + (std::ssize(differences) - 1) / 2;
+  std::ranges::nth_element(differences, median);
+  return *median - (context_.get_wall_time().time_since_epoch() - context_.get_time().time_since_epoch());
+}
+
 NodeSummary SummaryTable::complete_summary(const Entry& entry) const {
   NodeSummary summary = entry.summary;
   const Duration own_difference =

@@ -19,6 +19,8 @@ class SummaryTable {
   const NodeSummary* find_summary(NodeId node) const {
     return entries_.contains(node) ? &entries_.at(node).summary : nullptr;
   }
+  // How far the clocks of most nodes that this process has heard are at least ahead of this node's.
+  std::optional<Duration> find_fleet_clock_offset() const;
   // 0 until the node has announced another. Only this method is thread-safe.
   std::uint32_t get_payload_version(NodeId node) const;
 

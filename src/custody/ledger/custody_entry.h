@@ -62,7 +62,14 @@ struct PeerProgress {
 };
 
 // The state of other components in an entry's record: see StoredEntryTable.
-enum class RecordSection { kPins, kReply, kPredecessorAbandonment, kPayloadPlan, kMaximum = kPayloadPlan };
+enum class RecordSection {
+  kPins,
+  kReply,
+  kPredecessorAbandonment,
+  kPayloadPlan,
+  kPushHistory,
+  kMaximum = kPushHistory
+};
 
 struct CustodyEntry {
   TransferId id;

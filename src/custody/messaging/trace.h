@@ -17,7 +17,8 @@ enum class TraceEventType {
   kDiscarded,       // This node dropped `ranges` because they are corrupt.
   kReleased,        // This node freed all of a transfer because it is final.
   kManifestStored,  // This node has put a revision of the manifest into its ledger.
-  kMaximum = kManifestStored,
+  kOffered,         // This node has begun to store `ranges` from the neighbor `peer`, which traces no kSent.
+  kMaximum = kOffered,
 };
 
 struct TraceEvent {

@@ -77,6 +77,9 @@ void StreamCursor::move_to(const ChainOrder& chains, const StreamEntry& entry, s
   reserved_count = last_sequence - sequence;
   last_id = entry.id;
   if (entry.position.chain == kInitialChain) return;
+  follows_lost_link |= !chains.is_decided(position.chain) && chains.is_decided(entry.position.chain) &&
+                       entry.get_predecessor().chain != position.chain;
+  if (entry.position.chain == chains.get_head().chain) follows_lost_link = false;
   position = entry.position;
   const std::optional<std::uint64_t> linked_ordinal = chains.find_ordinal(position.chain);
   ordinal = linked_ordinal ? *linked_ordinal : estimate_lost_ordinal(chains, ordinal);

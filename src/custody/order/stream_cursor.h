@@ -51,6 +51,8 @@ struct StreamCursor {
   ChainPosition abandoned_through;   // An operator abandoned the undecided pushes of this chain up to here.
   std::vector<ChainEnd> chain_ends;  // The cursor stops at each of these.
   std::uint64_t reserved_count = 0;  // The last sequence numbers belong to files whose records are lost.
+  // The cursor has left a chain whose link is lost for one that has ended, and that may be the older of them.
+  bool follows_lost_link = false;
 
   // Whether a push at `other` can no longer get a sequence number.
   bool has_passed(const ChainOrder& chains, const ChainPosition& other) const;
@@ -65,7 +67,8 @@ struct StreamCursor {
   void skip_to(const ChainOrder& chains, const StreamEntry& entry);
   void pass_push(const ChainOrder& chains, const ChainEnd& push);
 
-  OBT_FIELDS(last_sequence, last_id, position, ordinal, abandoned_through, chain_ends, reserved_count)
+  OBT_FIELDS(last_sequence, last_id, position, ordinal, abandoned_through, chain_ends, reserved_count,
+             follows_lost_link)
   OBT_VERSION_1_FIELDS(last_sequence, last_id, kRetiredField<TransferId>,
                        kRetiredField<std::optional<TransferId>>)
 };

@@ -69,7 +69,8 @@ void StreamOrder::visit_in_order(const Visitor& visitor) const {
         return;
       cursor.move_to(chains_, entry, cursor.last_sequence + 1);
       if (!visitor(
-              {id, cursor.last_sequence, chains_.has_verdict(entry.position.chain, ChainVerdict::kAdopt)}))
+              {id, cursor.last_sequence,
+               cursor.follows_lost_link || chains_.has_verdict(entry.position.chain, ChainVerdict::kAdopt)}))
         return;
     }
   }

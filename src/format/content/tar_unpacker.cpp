@@ -15,6 +15,7 @@ namespace {
 constexpr std::uint64_t kJobBytes = 16 * kMebibyte;
 constexpr std::size_t kMaximumHeaderReadBytes = 256 * kKibibyte;
 constexpr std::uint64_t kMaximumSmallMemberBytes = 16 * kKibibyte;
+constexpr std::size_t kMaximumBufferedHeaderBytes = 16 * kMebibyte;
 constexpr std::size_t kMaximumExtentsPerJob = 32;
 // A Path stores each of its components separately, in about 50 bytes.
 constexpr std::size_t kMaximumSyncedComponentCount = 262'144;
@@ -63,33 +64,49 @@ void copy_extents(FileSystem& file_system, const Path& tar_path, const std::vect
 
 class HeaderReader {
  public:
-  HeaderReader(RangeReader read_range, Range range)
-      : read_range_(std::move(read_range)), range_(range), input_offset_(range.begin) {}
+  // It fills the buffer from that offset, and returns fewer bytes only at the end of the archive.
+  using InputReader = std::function<std::size_t(std::uint64_t offset, MutableByteView)>;
 
-  TarMembers read_members(std::size_t maximum_header_count) {
+  HeaderReader(InputReader read_range, Range range)
+      : read_range_(std::move(read_range)),
+        range_(range),
+        input_offset_(range.begin),
+        content_end_(range.begin) {
     archive_read_support_format_tar(reader_.get());
     check_result(archive_read_open2(reader_.get(), this, nullptr, read_input, skip_input, nullptr));
+  }
+
+  // Returns false after the last entry.
+  bool read_header() {
     archive_entry* entry = nullptr;
-    while (header_count_ < maximum_header_count &&
-           check_result(archive_read_next_header(reader_.get(), &entry)) != ARCHIVE_EOF)
-      add_entry(entry);
+    if (check_result(archive_read_next_header(reader_.get(), &entry)) == ARCHIVE_EOF) return false;
+    content_end_ = range_.begin + archive_filter_bytes(reader_.get(), 0);
+    add_entry(entry);
+    return true;
+  }
+
+  TarMembers read_members(std::size_t maximum_header_count) {
+    while (header_count_ < maximum_header_count && read_header()) {
+    }
     return std::move(members_);
   }
+
+  std::uint64_t get_content_end() const { return content_end_; }  // Of the last entry, without its padding.
 
  private:
   // An exception must not unwind through libarchive, so check_result() rethrows it.
   static la_ssize_t read_input(archive* /*reader*/, void* context, const void** data) {
     auto& self = *static_cast<HeaderReader*>(context);
     try {
-      const std::size_t size =
+      std::size_t size =
           std::min<std::uint64_t>(self.read_bytes_, subtract_saturating(self.range_.end, self.input_offset_));
       self.input_buffer_.resize(size);
-      if (size > 0) self.read_range_(self.input_offset_, self.input_buffer_);
+      if (size > 0) size = self.read_range_(self.input_offset_, self.input_buffer_);
       self.input_offset_ += size;
       self.read_bytes_ = std::min(2 * self.read_bytes_, kMaximumHeaderReadBytes);
       *data = self.input_buffer_.data();
       return size;
-    } catch (const Error&) {
+    } catch (...) {
       self.input_error_ = std::current_exception();
       return ARCHIVE_FATAL;
     }
@@ -124,6 +141,7 @@ class HeaderReader {
                            .size_bytes = static_cast<std::uint64_t>(archive_entry_size(entry))};
     if (member.size_bytes > range_.end - member.offset)
       throw make_entry_error(name, "extends beyond the archive");
+    content_end_ += member.size_bytes;
     add_directories(get_parent_name(path));
     if (path.empty() || !members_.emplace(path, member).second)
       throw make_entry_error(name, "is a duplicate");
@@ -150,15 +168,78 @@ class HeaderReader {
     }
   }
 
-  const RangeReader read_range_;
+  const InputReader read_range_;
   const Range range_;
   std::uint64_t input_offset_;
+  std::uint64_t content_end_;
   std::size_t read_bytes_ = kTarBlockBytes;  // It grows while the members are small.
   Bytes input_buffer_;
   std::exception_ptr input_error_;
   TarMembers members_;
   std::size_t header_count_ = 0;
   std::unique_ptr<archive, decltype(&archive_read_free)> reader_{archive_read_new(), archive_read_free};
+};
+
+// libarchive pulls the headers from the source, and they wait in a buffer for the consumer. The content of
+// large members bypasses both.
+class TarStreamValidator {
+ public:
+  explicit TarStreamValidator(ByteSource source) : source_(std::move(source)) {}
+
+  std::size_t read_bytes(MutableByteView bytes) {
+    if (bytes.empty()) return 0;
+    if (!headers_)
+      headers_.emplace(std::bind_front(&TarStreamValidator::buffer_input, this), Range{0, INT64_MAX});
+    while (has_entries_ && taken_bytes_ == buffer_.size() && source_offset_ >= headers_->get_content_end())
+      has_entries_ = headers_->read_header();
+    if (taken_bytes_ < buffer_.size()) {
+      const std::size_t size = std::min(bytes.size(), buffer_.size() - taken_bytes_);
+      std::ranges::copy(ByteView(buffer_).subspan(taken_bytes_, size), bytes.begin());
+      taken_bytes_ += size;
+      return size;
+    }
+    const std::uint64_t content_end = headers_->get_content_end();
+    if (has_entries_)
+      bytes = bytes.first(std::min<std::uint64_t>(bytes.size(), content_end - source_offset_));
+    const std::size_t size = read_source(bytes);
+    // libarchive takes an archive that stops between two entries for a whole one.
+    if (size == 0 && source_offset_ < content_end + kTarBlockBytes)
+      throw Error(ErrorCode::kInvalidArgument, "invalid tar archive: it is truncated after {} bytes",
+                  source_offset_);
+    return size;
+  }
+
+ private:
+  std::size_t read_source(MutableByteView bytes) {
+    const std::size_t size = is_at_end_ ? 0 : source_(bytes);
+    is_at_end_ = size == 0;
+    source_offset_ += size;
+    return size;
+  }
+
+  // libarchive may have skipped the padding of the last entry.
+  std::size_t buffer_input(std::uint64_t offset, MutableByteView bytes) {
+    if (taken_bytes_ == buffer_.size()) buffer_.resize(taken_bytes_ = 0);
+    if (offset < source_offset_ || offset - source_offset_ + buffer_.size() > kMaximumBufferedHeaderBytes)
+      throw Error(ErrorCode::kInvalidArgument, "invalid tar archive: the header at offset {} is too large",
+                  offset);
+    const std::size_t begin = buffer_.size() + (offset - source_offset_);
+    std::size_t end = buffer_.size();
+    buffer_.resize(begin + bytes.size());
+    while (end < buffer_.size() && !is_at_end_) end += read_source(MutableByteView(buffer_).subspan(end));
+    buffer_.resize(end);
+    if (end <= begin) return 0;
+    std::ranges::copy(ByteView(buffer_).subspan(begin), bytes.begin());
+    return end - begin;
+  }
+
+  const ByteSource source_;
+  std::uint64_t source_offset_ = 0;
+  bool is_at_end_ = false;
+  Bytes buffer_;  // It ends at source_offset_.
+  std::size_t taken_bytes_ = 0;
+  std::optional<HeaderReader> headers_;
+  bool has_entries_ = true;
 };
 
 using ExtractedMembers = std::map<std::uint64_t, ExtractedMember>;
@@ -218,7 +299,16 @@ std::vector<Extent> create_tree(FileSystem& file_system, const Path& tar_path, c
 }  // namespace
 
 TarMembers list_tar_members(const RangeReader& read_range, Range range, std::size_t maximum_header_count) {
-  return HeaderReader(read_range, range).read_members(maximum_header_count);
+  const auto read_input = [&](std::uint64_t offset, MutableByteView bytes) {
+    read_range(offset, bytes);
+    return bytes.size();
+  };
+  return HeaderReader(read_input, range).read_members(maximum_header_count);
+}
+
+ByteSource validate_tar_stream(ByteSource source) {
+  return std::bind_front(&TarStreamValidator::read_bytes,
+                         std::make_shared<TarStreamValidator>(std::move(source)));
 }
 
 TarMembers list_tar_members(FileSystem& file_system, const Path& tar_path) {

@@ -30,6 +30,10 @@ TarMembers list_tar_members(FileSystem& file_system, const Path& tar_path);
 TarMembers list_tar_members(const RangeReader& read_range, Range range,
                             std::size_t maximum_header_count = SIZE_MAX);
 
+// Passes the bytes of `source` on. Before it reports their end, it throws kInvalidArgument if
+// begin_unpacking() would refuse the archive, or if that lacks its end marker.
+ByteSource validate_tar_stream(ByteSource source);
+
 // Whether `entries` have exactly the names, types, sizes and executable bits of `members`.
 bool has_equal_members(const TarMembers& members, std::span<const TarEntry> entries);
 

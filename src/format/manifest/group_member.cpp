@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "format/manifest/hash_chain.h"
 #include "format/manifest/manifest.h"
 
 namespace obt {
@@ -20,6 +21,19 @@ void validate_member_label(std::string_view parameter, std::string_view text) {
   } catch (const Error& error) {
     throw Error(ErrorCode::kInvalidArgument, "{} is invalid: {}", parameter, error.what());
   }
+}
+
+// A history id may be too long for a path, and may contain its separators.
+std::string format_history_tag(const GroupMember& member) {
+  return member.history_id.empty() ? ""
+                                   : format_hex(compute_sha256(as_bytes(member.history_id))).substr(0, 12);
+}
+
+std::optional<std::uint64_t> parse_step_number(std::string_view text) {
+  std::uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc() || end != text.end() || number > kMaximumStepNumber) return std::nullopt;
+  return number;
 }
 
 }  // namespace
@@ -67,14 +81,28 @@ std::optional<StepSelector> parse_step_selector(std::string_view text) {
     selector.run_id = text.substr(index + 1);
     text = text.substr(0, index);
   }
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), selector.number.emplace());
-  if (error != std::errc() || end != text.end() || *selector.number > kMaximumStepNumber) return std::nullopt;
-  return selector;
+  const std::size_t number_end = selector.run_id ? text.find('.') : text.npos;
+  selector.number = parse_step_number(text.substr(0, number_end));
+  if (!selector.number) return std::nullopt;
+  if (number_end == text.npos) return selector;
+  text.remove_prefix(number_end + 1);
+  const std::size_t attempt_end = text.find('.');
+  selector.attempt = parse_step_number(text.substr(0, attempt_end));
+  if (attempt_end != text.npos) selector.history_tag = text.substr(attempt_end + 1);
+  return selector.attempt ? std::optional(selector) : std::nullopt;
 }
 
-std::string format_step_path(const GroupMember& member) {
-  return fmt::format("{}{}/{}{}{}", kGroupPrefix, member.group, member.step, member.run_id.empty() ? "" : "@",
-                     member.run_id);
+bool StepSelector::matches_label(const GroupMember& label) const {
+  return number.value_or(label.step) == label.step && run_id.value_or(label.run_id) == label.run_id &&
+         (!attempt || (attempt == label.attempt && history_tag == format_history_tag(label)));
+}
+
+std::string format_step_path(const GroupMember& member, bool is_exact) {
+  std::string path = fmt::format("{}{}/{}", kGroupPrefix, member.group, member.step);
+  if (is_exact || member.run_id.empty())
+    path += fmt::format(".{}{}{}", member.attempt, member.history_id.empty() ? "" : ".",
+                        format_history_tag(member));
+  return path + '@' + member.run_id;
 }
 
 }  // namespace obt

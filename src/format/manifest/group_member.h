@@ -21,7 +21,7 @@ struct GroupMember {
   // A launch that cannot know the group's highest attempt starts a history. Steps of two have no order.
   std::string history_id;
   // The ids of this run and of the runs that it continues, with commas. Retention deletes no other run's step
-  // in favor of this one. Empty: it continues every run with older steps.
+  // in favor of this one. See RunGraph.
   std::string lineage;
   Bytes unknown_fields;
 
@@ -39,14 +39,19 @@ void validate_group_name(std::string_view group);
 void validate_group_member(const GroupMember& member);
 void reject_keep_latest(const std::optional<GroupMember>& member, std::uint32_t keep_latest);
 
-// `latest`, NUMBER or NUMBER@RUN_ID.
+// `latest`, NUMBER, NUMBER@RUN_ID, or NUMBER.ATTEMPT[.HISTORY_TAG]@RUN_ID, which selects exactly one step.
 struct StepSelector {
   std::optional<std::uint64_t> number;  // nullopt for `latest`.
   std::optional<std::string> run_id;
+  std::optional<std::uint64_t> attempt;
+  std::string history_tag;  // It applies only with `attempt`.
+
+  bool matches_label(const GroupMember& label) const;  // Each matches `latest`.
 };
 
 std::optional<StepSelector> parse_step_selector(std::string_view text);
-// groups/GROUP/NUMBER, with @RUN_ID unless that is empty.
-std::string format_step_path(const GroupMember& member);
+// groups/GROUP/NUMBER@RUN_ID. Without a run id, or if is_exact is set, it has the attempt and the history
+// too.
+std::string format_step_path(const GroupMember& member, bool is_exact = false);
 
 }  // namespace obt

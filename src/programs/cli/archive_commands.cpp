@@ -61,15 +61,29 @@ ExitStatus run_rm(ClientSession& session, const RemoveOptions& options) {
           "selector '{}' has no sequence number; `obt prune --keep 0` deletes whole streams", selector));
     }
     ids.push_back(resolve_transfer_id(session, selector));
+    // An id that names no file cancels the command, as such a path does.
+    if (!is_transfer_id(selector) || options.selectors.size() == 1) continue;
+    const Json transfer = session.client.get_json("/v1/transfers/" + selector);
+    if (transfer.value("path", Json()).is_null())
+      throw Error(ErrorCode::kNotFound, "transfer {} is {}, not visible", selector,
+                  transfer["state"].get<std::string>());
   }
   Json files = Json::array();
-  for (const QueryParameters& step : steps) {
-    const Json result = session.client.post_json("/v1/groups/delete", step);
-    files.insert(files.end(), result["files"].begin(), result["files"].end());
+  const auto print_deletions = [&] {
+    session.print_result({{"files", files}}, format_deletions("deleted", files));
+  };
+  try {
+    for (const QueryParameters& step : steps) {
+      const Json result = session.client.post_json("/v1/groups/delete", step);
+      files.insert(files.end(), result["files"].begin(), result["files"].end());
+    }
+    for (const std::string& id : ids)
+      files.push_back(session.client.post_json("/v1/transfers/" + id + "/delete"));
+  } catch (const Error&) {
+    if (!files.empty()) print_deletions();
+    throw;
   }
-  for (const std::string& id : ids)
-    files.push_back(session.client.post_json("/v1/transfers/" + id + "/delete"));
-  session.print_result({{"files", files}}, format_deletions("deleted", files));
+  print_deletions();
   for (const Json& file : files) {
     const std::string other_id = file.value("path_shared_with", "");
     const auto is_other_push = [&](const Json& push) { return push["id"] == other_id; };
@@ -78,20 +92,6 @@ ExitStatus run_rm(ClientSession& session, const RemoveOptions& options) {
                  file.value("path", ""));
   }
   return ExitStatus::kSuccess;
-}
-
-void report_damaged_files(const Json& result) {
-  const std::uint64_t damaged_count = result.value("damaged_count", std::uint64_t{0});
-  if (damaged_count == 0) return;
-  for (const Json& file : result["damaged_files"]) {
-    fmt::print(stderr, "obt: skipped {}: {}\n", file["path"].get<std::string>(),
-               file["reason"].get<std::string>());
-  }
-  fmt::print(
-      stderr,
-      "obt: {} damaged or unreadable files were kept, and do not count toward --keep; restore them, or "
-      "delete them with `obt rm`\n",
-      damaged_count);
 }
 
 ExitStatus run_prune(ClientSession& session, const PruneOptions& options) {

@@ -37,13 +37,28 @@ bool selects_inbox_stream(ClientSession& session, const Path& selector) {
       normal_selector.native(), normal_selector.lexically_relative("inbox").native(), components[1]));
 }
 
+// A selector that starts with the name of a node, or in an inbox of a stream, has one meaning in every
+// working directory.
+bool is_relative_path(const ClientSession& session, const Path& root, const Path& selector) {
+  if (selector.empty()) return false;
+  const Path first = *selector.begin();
+  if (first == "." || first == "..") return true;
+  const auto has_name = [&](const NodeConfig& node) {
+    return session.node.role != Role::kOrbital && to_lower_case(node.name) == to_lower_case(first.native());
+  };
+  std::error_code error;
+  return exists(first, error) && !exists(root / first, error) &&
+         std::ranges::none_of(session.cluster.nodes, has_name);
+}
+
 // Removes the part up to objects/ or inbox/ from a URL, a path on this machine, or a path within the store.
 Path remove_root(ClientSession& session, const std::string& selector) {
   if (selects_inbox_stream(session, selector)) return selector;
   const Path root = session.node.role == Role::kOrbital ? session.node.data_directory / "inbox"
                                                         : Path(session.cluster.archive.store) / "objects";
-  for (const Path& path :
-       {Path(selector), root.parent_path() / selector, std::filesystem::current_path() / selector}) {
+  std::vector<Path> paths{selector, root.parent_path() / selector};
+  if (is_relative_path(session, root, selector)) paths.push_back(std::filesystem::current_path() / selector);
+  for (const Path& path : paths) {
     Path remainder = path.lexically_normal().lexically_relative(root);
     if (!selector.empty() && !remainder.empty() && *remainder.begin() != "..") return remainder;
   }

@@ -134,8 +134,7 @@ QueryParameters resolve_removed_step(ClientSession& session, QueryParameters que
     throw Error(ErrorCode::kNotFound, "'groups/{}/{}' selects no step on node {}", query["group"],
                 query["step"], session.node.name);
   }
-  if (steps.size() == 1)
-    query["step"] = steps.front()["step"].dump() + '@' + steps.front()["run_id"].get<std::string>();
+  if (steps.size() == 1) query["step"] = Path(steps.front()["path"].get<std::string>()).filename();
   return query;
 }
 

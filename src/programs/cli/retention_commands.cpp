@@ -78,6 +78,20 @@ void add_retention_options(Command command, QueryParameters& parameters) {
       .set_validator(parse_age);
 }
 
+void report_damaged_files(const Json& result) {
+  const std::uint64_t damaged_count = result.value("damaged_count", std::uint64_t{0});
+  if (damaged_count == 0) return;
+  for (const Json& file : result["damaged_files"]) {
+    fmt::print(stderr, "obt: skipped {}: {}\n", file["path"].get<std::string>(),
+               file["reason"].get<std::string>());
+  }
+  fmt::print(
+      stderr,
+      "obt: {} damaged or unreadable files were kept, and do not count toward --keep; restore them, or "
+      "delete them with `obt rm`\n",
+      damaged_count);
+}
+
 void register_retention_commands(Command root) {
   Command retention = root.add_subcommand("retention", "Manage the rules by which the archive prunes itself");
   Command set = retention.add_subcommand("set", "Create or replace a rule");

@@ -5,6 +5,7 @@
 
 #include "programs/cli/data_sets.h"
 #include "programs/cli/download.h"
+#include "programs/cli/retention_commands.h"
 #include "programs/cli/shard_progress.h"
 #include "programs/cli/text_format.h"
 
@@ -141,9 +142,17 @@ ExitStatus remove_shards(ClientSession& session, const std::vector<std::string>&
     names.insert(*name);
   }
   Json shards = Json::array();
-  for (const std::string& name : names)
-    shards.push_back(session.client.post_json("/v1/shards/delete", {{"name", name}}));
-  session.print_result({{"shards", shards}}, format_shard_deletions("deleted", shards));
+  const auto print_deletions = [&] {
+    session.print_result({{"shards", shards}}, format_shard_deletions("deleted", shards));
+  };
+  try {
+    for (const std::string& name : names)
+      shards.push_back(session.client.post_json("/v1/shards/delete", {{"name", name}}));
+  } catch (const Error&) {
+    if (!shards.empty()) print_deletions();
+    throw;
+  }
+  print_deletions();
   return ExitStatus::kSuccess;
 }
 
@@ -160,6 +169,7 @@ ExitStatus prune_shards(ClientSession& session, const std::string& prefix, Query
   session.print_result(
       result, fmt::format("{}{} {} shards, {}\n", format_shard_deletions(verb, result["shards"]), verb,
                           result["shard_count"].dump(), format_bytes(result["size_bytes"])));
+  report_damaged_files(result);
   return ExitStatus::kSuccess;
 }
 

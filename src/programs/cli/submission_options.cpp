@@ -81,7 +81,8 @@ void GroupOptions::add_options(Command command) {
   add_option("rank", "R", "Default: 0");
   add_option("rank_count", "C", "The number of ranks that complete the step (default: 1)");
   add_option("history_id", "ID", "Steps are ordered only within one history (default: none)");
-  add_option("lineage", "ID,...", "This run and those that it continues (default: every older run)");
+  add_option("lineage", "ID,...",
+             "This run and those that it continues (default: the earlier runs in its stream)");
 }
 
 std::optional<GroupMember> GroupOptions::create_member(std::uint32_t keep_latest) const try {

@@ -48,6 +48,7 @@ void GatewayRole::handle_entry_events(CustodyEntry& entry, const EntryEvents& ev
   constexpr EntryEvents kRequestEvents{kManifestChanged, kRequestChanged};
   constexpr EntryEvents kPushEvents = kRequestEvents | EntryEvents{kCreated, kRangesStored, kRangesDropped};
   if (is_due({kManifestChanged})) shards_.handle_manifest_change(entry);
+  if (is_due({kRequestChanged}) && entry.is_abandonment_requested) shards_.release_restored_file(entry);
   if (is_due(kRequestEvents)) pulls_.update_pull(entry);
   if (is_due(kRequestEvents)) provisional_pulls_.update_pull(entry);
   if (is_due({kCreated, kManifestChanged})) executor_.update_entry(entry);

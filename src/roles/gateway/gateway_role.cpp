@@ -43,13 +43,15 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
                   publication_.get_publisher(),
                   [this](NodeId node) { return survey_.find_wait_reason(node).has_value(); }),
       recovered_files_(agent_.context, archive.get_object_store()),
+      deletion_gate_(agent_.context, *services.receipt_issuer, sources_.get_summaries(),
+                     *archive.get_object_store()),
       retention_(
           agent_.context, agent_.peers, catalog_, archive.get_object_store(),
           [this] {
             const std::optional<ArchiveObstacle>& obstacle = archive_monitor_.get_obstacle();
             return !publication_.is_catching_up() && (!obstacle || obstacle->is_store_full);
           },
-          std::bind_front(&MirrorDriver::has_mirrored_file, &store_mirror_)),
+          std::bind_front(&DeletionGate::get_clearance, &deletion_gate_)),
       bases_(agent_, catalog_, archive.get_object_store(), encoder_, statuses_, failures_, decommissions_,
              std::bind_front(&ChainService::is_history_known, &chains_),
              std::bind_front(&GatewayRole::is_catalog_current, this),

@@ -11,6 +11,7 @@
 #include "roles/common/pull/demand_table.h"
 #include "roles/common/transfer_factory.h"
 #include "roles/gateway/bases/gateway_bases.h"
+#include "roles/gateway/deletion_gate.h"
 #include "roles/gateway/fleet/fleet_responder.h"
 #include "roles/gateway/fleet/pull_event_importer.h"
 #include "roles/gateway/fleet/request_forwarder.h"
@@ -58,6 +59,7 @@ class GatewayRole final : public TransferEndpoint,
   }
   void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
                     ErrorCallback error_callback) override;
+  DeletionGate& get_deletion_gate() { return deletion_gate_; }
   MirrorDriver& get_store_mirror() { return store_mirror_; }
   PublicationDriver& get_publication() { return publication_; }
   std::vector<NodeSummary> list_summaries() const override;
@@ -219,6 +221,7 @@ class GatewayRole final : public TransferEndpoint,
                        publication_.get_publisher(),
                        std::bind_front(&PullSource::resume_requests, &pulls_)};
   RecoveredFiles recovered_files_;
+  DeletionGate deletion_gate_;
   RetentionEnforcer retention_;
   GatewayBases bases_;
   SpillCleaner spill_cleaner_;

@@ -140,6 +140,9 @@ class NodeEngine final : public Engine, private ArchiveListener {
   FleetReader& get_fleet_reader() override {
     return get_role<GatewayRole>("status", "an archive node").get_fleet_reader();
   }
+  DeletionClearance get_deletion_clearance() override {
+    return get_role<GatewayRole>("prune", "an archive node").get_deletion_gate().get_clearance();
+  }
   PullUsageSurvey& get_pull_usage() override {
     return get_role<GatewayRole>("rm", "an archive node").get_pull_usage();
   }
@@ -176,7 +179,12 @@ class NodeEngine final : public Engine, private ArchiveListener {
   }
   void accept_store(EventLoop::Completion completion) override {
     if (!archive_monitor_) throw make_role_error("archive accept", "an archive node");
-    archive_monitor_->accept_store(std::move(completion));
+    archive_monitor_->accept_store([this,
+                                    completion = std::move(completion)](const std::optional<Error>& error) {
+      if (!error)
+        get_role<GatewayRole>("archive accept", "an archive node").get_deletion_gate().handle_acceptance();
+      completion(error);
+    });
   }
   bool is_store_rolled_back() const override {
     return archive_monitor_ && !archive_monitor_->get_failed_receipts().empty();
@@ -305,7 +313,8 @@ class NodeEngine final : public Engine, private ArchiveListener {
                                 *environment.initial_plan,
                                 archive_monitor_.get(),
                                 environment.use_ingest_threads ? count_encoder_threads() : 0,
-                                environment.filter_served_fragment};
+                                environment.filter_served_fragment,
+                                receipt_issuer_ ? &*receipt_issuer_ : nullptr};
     if (agent_.context.is_orbital(environment.self)) return std::make_unique<OrbitalRole>(services);
     if (agent_.context.is_station(environment.self)) return std::make_unique<StationRole>(services);
     return std::make_unique<GatewayRole>(services, *environment.archive);

@@ -1,6 +1,7 @@
 // One node's protocol stack, on injected devices. `obt serve` and the simulator both run it.
 #pragma once
 
+#include "archive/files/deletion_clearance.h"
 #include "archive/publication/archive.h"
 #include "archive/status/catalog.h"
 #include "archive/status/fleet_records.h"
@@ -143,6 +144,7 @@ class Engine {
   virtual void accept_store(EventLoop::Completion completion) = 0;
   virtual bool is_store_rolled_back() const = 0;
   virtual KnownStore describe_known_store() const = 0;
+  virtual DeletionClearance get_deletion_clearance() = 0;
   // Archive nodes only. The next index in the publication log of each orbital node, by its name.
   virtual std::map<std::string, std::uint64_t> list_log_ends() = 0;
   // Archive nodes only. Calls back when the catalog has what other gateways have logged for that node so far.

@@ -14,6 +14,8 @@ namespace obt {
 
 class DiskMonitor;
 
+class ReceiptIssuer;
+
 struct RoleServices {
   CustodyAgent& agent;
   Catalog& catalog;
@@ -27,6 +29,7 @@ struct RoleServices {
   ArchiveMonitor* archive_monitor = nullptr;  // Gateways only.
   int encoder_thread_count = 0;
   FragmentFilter filter_served_fragment;
+  const ReceiptIssuer* receipt_issuer = nullptr;  // Gateways only.
 
   PublisherEnvironment get_publisher_environment() const {
     const NodeContext& context = agent.context;

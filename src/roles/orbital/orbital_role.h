@@ -102,7 +102,8 @@ class OrbitalRole final : public TransferEndpoint, private CustodyListener {
   Inbox inbox_;
   ChainWriter chain_{agent_.context, agent_.peers, agent_.router, agent_.ledger, catalog_};
   BaseCache bases_;
-  StalePushes stale_pushes_{agent_.ledger, std::bind_front(&OrbitalRole::supersede_push, this)};
+  StalePushes stale_pushes_{agent_.ledger, agent_.peers, agent_.flows,
+                            std::bind_front(&OrbitalRole::supersede_push, this)};
   PushIntake intake_{agent_.context, agent_.peers, agent_.storage, chain_,       statuses_,
                      schedule_,      registry_,    bases_,         stale_pushes_};
   BaseReporter base_reporter_{agent_.context, agent_.peers, agent_.router, agent_.ledger,

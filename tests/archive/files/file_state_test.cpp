@@ -154,21 +154,6 @@ TEST_P(FileStateTest, PruneRemovesNoFileWithoutAnIntactSuccessor) {
   EXPECT_EQ(read_object(newer), newer_content);
 }
 
-TEST_P(FileStateTest, MirrorSavesPruneTheHashOfAnUnchangedSuccessorOnly) {
-  inject_fault();
-  bool has_hashed = false;
-  try_operation([&] {
-    visit_expired_files(
-        files, {.direction = Direction::kPush}, {.kept_count = 1},
-        [&](const auto& expired_files, const auto& confirm_kept_files) {
-          files.delete_files(expired_files, DeletionKind::kRemoval, confirm_kept_files);
-        },
-        {.check_cancellation = [&] { has_hashed = true; }, .is_mirrored = [](const auto&) { return true; }});
-  });
-  EXPECT_EQ(read_object(older), GetParam() == StoreFault::kNone ? "" : "step 1");
-  EXPECT_FALSE(has_hashed && GetParam() == StoreFault::kNone);
-}
-
 TEST_F(FileStateTest, OnlyAChangedObjectIsHashedAndOnlyOnce) {
   using enum FileCondition;
   const auto read_condition = [&](HashPolicy policy) {

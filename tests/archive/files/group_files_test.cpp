@@ -2,6 +2,7 @@
 
 #include "archive/files/catalog_indexer.h"
 #include "archive/files/file_retention.h"
+#include "archive/files/restore_references.h"
 #include "archive/object_store/directory/directory_store.h"
 #include "archive/object_store/guarded_store.h"
 #include "archive/status/status_text.h"
@@ -121,11 +122,10 @@ TEST(GroupFilesTest, NoStepExpiresAfterAnotherGatewayHasDeletedARankOfTheKeptOne
     std::optional<std::uint64_t> removal_index;
     gateway.store->interference_index = read_index;
     gateway.store->interference = [&] { removal_index = gateway.delete_members({&second_step.back(), 1}); };
-    visit_expired_members(
-        gateway.files, "g", std::nullopt, {}, {},
-        [&](const std::vector<TransferStatus>& files, const BlockingJob& confirm_kept_files) {
-          gateway.files.delete_files(files, DeletionKind::kRemoval, confirm_kept_files);
-        });
+    visit_expired_members(gateway.files, "g", std::nullopt, {}, {},
+                          [&](const std::vector<TransferStatus>& files, const DeletionCondition& condition) {
+                            gateway.files.delete_files(files, DeletionKind::kRemoval, condition);
+                          });
     for (const TransferStatus& member : first_step) {
       const bool is_kept = gateway.directory->read_record(format_file_key(member)).has_value();
       EXPECT_EQ(is_kept, removal_index == 0);
@@ -134,6 +134,25 @@ TEST(GroupFilesTest, NoStepExpiresAfterAnotherGatewayHasDeletedARankOfTheKeptOne
     if (!removal_index) break;
   }
   EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST(GroupFilesTest, PullThatBeginsDuringAPruneProtectsItsWholeStep) {
+  GroupGateway gateway;
+  const std::vector<TransferStatus> first_step = gateway.publish_step(1);
+  gateway.publish_step(2);
+  std::size_t expired_count = 0;
+  visit_expired_members(gateway.files, "g", std::nullopt, {}, {},
+                        [&](std::vector<TransferStatus> files, const DeletionCondition& condition) {
+                          expired_count += files.size();
+                          create_restore_reference(*gateway.directory,
+                                                   {.pull_id = {9, 9},
+                                                    .sha256 = first_step[0].content->sha256,
+                                                    .file_key = format_file_key(first_step[0])});
+                          gateway.files.delete_unpulled_files(files, DeletionKind::kRemoval, condition);
+                        });
+  EXPECT_EQ(expired_count, 2);
+  for (const TransferStatus& member : first_step)
+    EXPECT_TRUE(gateway.directory->read_record(format_file_key(member)));
 }
 
 }  // namespace

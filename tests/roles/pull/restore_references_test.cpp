@@ -116,7 +116,7 @@ TEST_F(RestoreReferencesTest, DeletionThatLosesItsIndexListsTheReferencesAgainOn
 
   EXPECT_THAT(
       [&] {
-        deleting.files.delete_files({&file, 1}, DeletionKind::kRemoval, lose_race);
+        deleting.files.delete_files({&file, 1}, DeletionKind::kRemoval, {lose_race});
       },
       testing::ThrowsMessage<Error>(testing::HasSubstr(to_string(reference.pull_id))));
   EXPECT_THAT(has_listed_references, testing::ElementsAre(true, false, false));

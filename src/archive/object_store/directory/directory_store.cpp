@@ -208,6 +208,7 @@ class DirectoryStore final : public ObjectStore {
   }
 
   ObjectFingerprint read_fingerprint(const ObjectDescriptor& descriptor) override {
+    if (options_.replaces_symbolic_links) links_.notice_link(descriptor.key, descriptor.is_directory);
     return {compute_fingerprint_value(compute_fingerprint(get_path(descriptor.key)))};
   }
 

@@ -88,6 +88,21 @@ void SymbolicLinkReplacer::prepare_removal(const std::string& key) {
   }
 }
 
+void SymbolicLinkReplacer::notice_link(const std::string& key, bool is_directory) {
+  if (dynamic_cast<PosixFileSystem*>(&file_system_) == nullptr) return;
+  const Path path = root_ / key;
+  std::error_code error;
+  bool has_link = is_symlink(path, error) || is_symlink(path.parent_path(), error);
+  if (is_directory) {
+    for (std::filesystem::recursive_directory_iterator entry(path, error), end;
+         !has_link && !error && entry != end; entry.increment(error))
+      has_link = entry->is_symlink(error);
+  }
+  if (!has_link) return;
+  const std::scoped_lock lock(mutex_);
+  next_scan_time_ = {};
+}
+
 void SymbolicLinkReplacer::replace_links() {
   const TreeListing listing = list_symbolic_links(root_);
   failures_.clear();

@@ -21,6 +21,9 @@ class SymbolicLinkReplacer {
 
   // Throws if a link to the object could not be replaced. Blocks, and is thread-safe.
   void prepare_removal(const std::string& key);
+  // The object may be about to displace the target of its link, so the next removal must not rely on an
+  // earlier scan. Blocks, and is thread-safe.
+  void notice_link(const std::string& key, bool is_directory);
 
  private:
   void replace_links();

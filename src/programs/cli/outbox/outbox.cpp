@@ -41,10 +41,6 @@ struct flock describe_byte_lock(short type, std::uint64_t offset) {
   return {.l_type = type, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(offset), .l_len = 1};
 }
 
-bool is_committed(const OutboxEntry& entry) {
-  return entry.state == OutboxState::kCommitted || entry.state == OutboxState::kBlocked;
-}
-
 }  // namespace
 
 void remove_from_group(OutboxRecord& record) {
@@ -193,40 +189,6 @@ CheckpointOutbox::DrainResult CheckpointOutbox::drain_first_entry(const EntryHan
   }
   remove_entry(entry->index);
   return DrainResult::kRemoved;
-}
-
-std::vector<OutboxEntry> CheckpointOutbox::supersede_entries(std::uint32_t keep_latest) {
-  std::vector<OutboxEntry> entries = list_entries();
-  std::erase_if(entries, [](const OutboxEntry& entry) {
-    return !is_committed(entry) || has_other_ranks(entry.record.group_member);
-  });
-  if (keep_latest == 0 || entries.size() <= keep_latest) return {};
-  std::uint64_t resumable_index = 0;
-  for (const OutboxEntry& entry : entries)
-    if (is_resumable_name(entry.record.name)) resumable_index = entry.index;
-  // A successor's process may not have synced its record yet.
-  const std::uint64_t first_kept_index = entries[entries.size() - keep_latest].index;
-  for (const OutboxEntry& successor : entries) {
-    if (successor.index < first_kept_index && successor.index != resumable_index) continue;
-    try {
-      file_system_.sync_directory(get_entry_path(successor.index));
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kNotFound) throw;  // Otherwise it was pushed or discarded.
-      return {};
-    }
-  }
-  std::vector<OutboxEntry> superseded_entries;
-  for (const OutboxEntry& candidate : std::span(entries).first(entries.size() - keep_latest)) {
-    if (candidate.index == resumable_index) continue;
-    const std::optional<FileDescriptor> entry_lock = try_lock_entry(candidate.index);
-    std::optional<OutboxEntry> entry = read_entry(candidate.index, !entry_lock);
-    if (!entry_lock || !entry || !is_committed(*entry)) continue;
-    entry->record.is_superseded = true;
-    write_record(*entry);
-    file_system_.remove_path(get_data_path(entry->index));
-    superseded_entries.push_back(*std::move(entry));
-  }
-  return superseded_entries;
 }
 
 void CheckpointOutbox::copy_reused_links() {

@@ -55,6 +55,10 @@ struct OutboxEntry {
   OutboxRecord record;  // If it is unreadable, only `failure` is set.
 };
 
+inline bool is_committed(const OutboxEntry& entry) {
+  return entry.state == OutboxState::kCommitted || entry.state == OutboxState::kBlocked;
+}
+
 // An entry's data or record differs from what was committed (kMalformedData), or cannot be read (kIo).
 struct DamagedEntryError : Error {
   using Error::Error;
@@ -99,9 +103,10 @@ class CheckpointOutbox {
 
   // Passes the lowest entry to handle_entry(), and removes it unless that throws.
   DrainResult drain_first_entry(const EntryHandler& handle_entry);
-  // Frees the data of all but the newest keep_latest committed entries, except one that is being pushed
-  // and the newest resumable one. It ignores the members of groups with several ranks.
-  std::vector<OutboxEntry> supersede_entries(std::uint32_t keep_latest);
+  // Frees the data of the entries that precede keep_latest committed ones and have a proven successor, except
+  // one that is being pushed. It ignores the members of groups with several ranks. It reads the successor,
+  // unless that has sealed_index, which the caller has just committed.
+  std::vector<OutboxEntry> supersede_entries(std::uint32_t keep_latest, std::uint64_t sealed_index = 0);
   // Replaces the links of each entry with has_reused_links by copies. Otherwise the job's next save would
   // have to wait for that copy.
   void copy_reused_links();
@@ -126,6 +131,7 @@ class CheckpointOutbox {
   // nullopt if it has been removed. has_other_owner says whether another process has its lock.
   std::optional<OutboxEntry> read_entry(std::uint64_t index, bool has_other_owner) const;
   std::vector<OutboxEntry> read_entries(const Listing& listing) const;
+  bool confirm_successor(const OutboxEntry& successor, bool should_read);  // In superseding.cpp.
   void write_record(const OutboxEntry& entry);
   bool has_source_grown(const OutboxEntry& entry) const;
   void replace_links(const Path& path, const Path& copy_path);

@@ -98,7 +98,7 @@ ExitStatus run_commit(const GlobalOptions& global_options, const CommitOptions& 
   }
   print_event("committed", *entry);
   try {
-    for (const OutboxEntry& older_entry : outbox.supersede_entries(request.keep_latest))
+    for (const OutboxEntry& older_entry : outbox.supersede_entries(request.keep_latest, entry->index))
       print_event("superseded", older_entry);
   } catch (const Error& error) {
     fmt::print(stderr, "obt: older entries are not superseded: {}\n", error.what());

@@ -260,7 +260,7 @@ bool Watcher::commit_checkpoint(const Checkpoint& checkpoint) {
   records_.push_back(
       {checkpoint.name, entry->record.size_bytes, entry->record.crc64, stamps, checkpoint.part_names});
   save_state();
-  outbox_.supersede_entries(request.keep_latest);
+  outbox_.supersede_entries(request.keep_latest, entry->index);
   return true;
 }
 

@@ -100,6 +100,8 @@ void CopyTracker::apply_event(const ObservedTraceEvent& observed) {
     case TraceEventType::kSentBlind:
     case TraceEventType::kSentRepair:
       return record_offer(transfer->copies[event.peer], event.ranges, time);
+    case TraceEventType::kOffered:
+      return record_offer(copy, event.ranges, time);
     case TraceEventType::kManifestStored:
       if (!copy.manifest_time || run_.find_ledger_loss(node, *copy.manifest_time, time))
         copy.manifest_time = time;

@@ -75,6 +75,7 @@ class ResendChecker {
         std::erase_if(history.acknowledgments,
                       [&](const auto& entry) { return entry.first.first == observed.node; });
         break;
+      case TraceEventType::kOffered:
       case TraceEventType::kManifestStored:
       case TraceEventType::kStored:
         break;

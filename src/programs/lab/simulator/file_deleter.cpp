@@ -47,9 +47,8 @@ void FileDeleter::delete_files(SimulatedNode& node, const FileDeletion& deletion
                                  ? std::shared_ptr<ObjectStore>(node.find_archive()->get_object_store())
                                  : create_directory_store({config.data_directory, config.name},
                                                           node.get_file_system(), context_.random));
-  const auto delete_batch = [&](
-                                const std::vector<TransferStatus>& statuses,
-                                const BlockingJob& confirm_kept_files = [] {}) {
+  const auto delete_batch = [&](const std::vector<TransferStatus>& statuses,
+                                const DeletionCondition& condition = {}) {
     const Duration start = context_.get_time();
     const std::optional<std::uint64_t> newest_step = find_newest_stored_step(context_, node.get_store_disk());
     for (const TransferStatus& status : statuses) {
@@ -58,7 +57,7 @@ void FileDeleter::delete_files(SimulatedNode& node, const FileDeletion& deletion
       context_.record_fault(FaultType::kFileLoss, node.find_archive() ? kObjectStore : config.id, 0s)
           .row_index = parse_transfer_name(status.name).value();
     }
-    if (!statuses.empty()) files.delete_files(statuses, DeletionKind::kRemoval, confirm_kept_files);
+    if (!statuses.empty()) files.delete_files(statuses, DeletionKind::kRemoval, condition);
     for (const TransferStatus& status : statuses) {
       deleted_files.push_back({{start, context_.get_time()}, config.id, status});
       if (const GroupMember* member = find_group_member(status);

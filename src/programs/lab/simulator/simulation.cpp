@@ -29,9 +29,9 @@ namespace {
 constexpr Duration kMaximumStallTime = 180s;
 // Of a stall. By then, the checks that await the fleet's convergence have applied.
 constexpr Duration kCleanupDelay = 90s;
-constexpr std::array kTraceEventNames{"sent",      "sent_blind",   "sent_repair",    "stored",
-                                      "signalled", "acknowledged", "revoked",        "evicted",
-                                      "discarded", "released",     "manifest_stored"};
+constexpr std::array kTraceEventNames{"sent",      "sent_blind",   "sent_repair",     "stored",
+                                      "signalled", "acknowledged", "revoked",         "evicted",
+                                      "discarded", "released",     "manifest_stored", "offered"};
 static_assert(kTraceEventNames.size() == static_cast<std::size_t>(TraceEventType::kMaximum) + 1);
 
 class Simulation final : private NodeObserver {
@@ -159,7 +159,8 @@ class Simulation final : private NodeObserver {
     const NodeId id = node.get_config().id;
     if (options_.event_log) log_trace_event(event);
     context_.observation.trace.push_back({context_.get_time(), id, event});
-    if (event.type != TraceEventType::kManifestStored) faults_.handle_activity(id);
+    if (event.type != TraceEventType::kManifestStored && event.type != TraceEventType::kOffered)
+      faults_.handle_activity(id);
     if (event.type == TraceEventType::kStored || event.type == TraceEventType::kReleased)
       context_.record_progress();
     if (event.type == TraceEventType::kSignalled) {

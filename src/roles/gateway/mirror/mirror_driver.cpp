@@ -71,15 +71,6 @@ std::shared_ptr<StoreMirror> MirrorDriver::get_required_mirror() const {
   return mirror;
 }
 
-bool MirrorDriver::has_mirrored_file(const TransferStatus& push) const {
-  const std::shared_ptr<StoreMirror> mirror = working_mirror_;
-  try {
-    return mirror && mirror->has_file(push);
-  } catch (const Error&) {
-    return false;  // The supervisor reports a failure of the mirror.
-  }
-}
-
 // A deleted file needs its commit in the mirror, and then its deletion.
 void MirrorDriver::confirm_push(const StoredFileState& state, PushCallback callback) {
   if (state.condition == FileCondition::kDeleted) {
@@ -143,7 +134,6 @@ void MirrorDriver::handle_tick() {
   tick_timer_.arm_after(kMirrorTickInterval);
   supervisor_.handle_tick([this] { return get_repair_scope(); });
   reset_outdated_indices();
-  working_mirror_ = is_required() && !supervisor_.find_outage() ? mirror_ : nullptr;
   if (is_required()) {
     follow_receipts();
     verify_next_log();

@@ -44,9 +44,6 @@ class MirrorDriver {
   StatusCallback confirm_before_reply(std::function<std::string()> get_log_key, StatusCallback callback,
                                       ErrorCallback error_callback);
 
-  // Blocks, and is thread-safe. False if there is no mirror, or it fails.
-  bool has_mirrored_file(const TransferStatus& push) const;
-
   void cancel_copies() { supervisor_.cancel_copies(); }
 
  private:
@@ -104,7 +101,6 @@ class MirrorDriver {
   MirrorLagReporter lag_reporter_;
   std::shared_ptr<StoreMirror> mirror_;  // The indices of logs_ are for this mirror and epoch_.
   std::uint64_t epoch_ = 0;
-  std::atomic<std::shared_ptr<StoreMirror>> working_mirror_;  // For other threads.
   std::map<std::string, Log> logs_;
   std::map<NodeId, MonotonicTime> failure_expiry_times_;  // Of the other gateways' notices.
   std::uint64_t request_count_ = 0;

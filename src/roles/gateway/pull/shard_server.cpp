@@ -64,6 +64,10 @@ ShardServer::ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& repli
 void ShardServer::remove_entry(const CustodyEntry& entry) {
   unavailable_ids_.erase(entry.id);
   record_store_result(entry, std::nullopt);
+  release_restored_file(entry);
+}
+
+void ShardServer::release_restored_file(const CustodyEntry& entry) {
   if (entry.direction == Direction::kPull && entry.manifest && parse_restore_request(entry.manifest->name))
     reference_collection_.schedule_attempt(kReferenceCollectionDelay);
 }
@@ -127,6 +131,7 @@ void ShardServer::reference_restored_files(std::span<IssuedTicket> tickets,
     if (!path) continue;
     reference.pull_id = ticket.request.id;
     reference.sha256 = ticket.content->sha256;
+    reference.file_key = ticket.content->get_origin();
     reference.base_sha256 = find_base_digest(ticket);
     reference_jobs.emplace_back(
         [this, reference] { create_restore_reference(get_object_store(), reference); });

@@ -70,6 +70,7 @@ class ShardServer {
 
   void handle_manifest_change(CustodyEntry& entry);
   void start_lookup(const CustodyEntry& entry);
+  void release_restored_file(const CustodyEntry& entry);  // Call it once its pull has ended or is abandoned.
   void remove_entry(const CustodyEntry& entry);
 
  private:

@@ -25,15 +25,24 @@ bool is_superseded(const TransferStatus& pull, std::span<const TransferStatus> p
 }  // namespace
 
 StandbyKeeper::StandbyState StandbyKeeper::read_state(const std::string& node_name,
-                                                      const StandbyStream& standby) const {
+                                                      const StandbyStream& standby,
+                                                      const NodeNames& names) const {
   const StandbyRule& rule = rules_.get_rules().at(standby);
-  StandbyState state{files_.find_newest_push({rule.source_node_name, Direction::kPush, rule.source_stream}),
+  const std::string source_name = find_source_name(rule, names, catalog_);
+  StandbyState state{files_.find_newest_push({source_name, Direction::kPush, rule.source_stream}),
                      catalog_
                          .list_statuses({.node_name = node_name,
                                          .direction = Direction::kPull,
                                          .stream = standby.stream,
                                          .limit = kExaminedPullCount})
                          .statuses};
+  if (!state.newest_push && source_name != rule.source_node_name) {  // Its files keep the former name.
+    state.newest_push =
+        files_.find_newest_push({rule.source_node_name, Direction::kPush, rule.source_stream});
+    if (state.newest_push && names.contains(state.newest_push->orbital_node) &&
+        names.at(state.newest_push->orbital_node) != source_name)
+      state.newest_push.reset();
+  }
   if (state.newest_push && state.newest_push->is_deleted) state.newest_push.reset();
   std::erase_if(state.pulls, [](const TransferStatus& pull) { return pull.kept_file_count == 0; });
   return state;
@@ -65,11 +74,11 @@ JobAttempt StandbyKeeper::prepare_review() {
       owned_names[standby.node] = context_.get_name(standby.node);
   }
   const auto states = std::make_shared<std::map<StandbyStream, StandbyState>>();
-  return {[this, states, owned_names] {
+  return {[this, states, owned_names, names = list_orbital_names(context_.cluster)] {
             rules_.read_new_records();
             for (const auto& [standby, rule] : rules_.get_rules()) {
               if (owned_names.contains(standby.node))
-                (*states)[standby] = read_state(owned_names.at(standby.node), standby);
+                (*states)[standby] = read_state(owned_names.at(standby.node), standby, names);
             }
           },
           [this, states, had_rules = !rules_.get_rules().empty()] {

@@ -23,7 +23,8 @@ class StandbyKeeper {
   };
 
   JobAttempt prepare_review();
-  StandbyState read_state(const std::string& node_name, const StandbyStream& standby) const;  // Blocks.
+  StandbyState read_state(const std::string& node_name, const StandbyStream& standby,
+                          const NodeNames& names) const;  // Blocks.
   void update_standby(const StandbyStream& standby, const StandbyState& state);
 
   const NodeContext& context_;

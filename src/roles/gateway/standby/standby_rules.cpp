@@ -2,6 +2,12 @@
 
 namespace obt {
 
+std::string find_source_name(const StandbyRule& rule, const NodeNames& names, const Catalog& catalog) {
+  const auto name = names.find(
+      rule.source_node != kNoNode ? rule.source_node : find_pushing_node(catalog, rule.source_node_name));
+  return name == names.end() ? rule.source_node_name : name->second;
+}
+
 void StandbyRules::read_new_records() {
   while (!apply_segment(log_.read_records<Change>(position_)).is_at_end) {
   }

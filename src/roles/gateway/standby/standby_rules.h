@@ -1,6 +1,7 @@
 // The standing requests of `obt standby`. They are the effect of a log, which every gateway reads.
 #pragma once
 
+#include "archive/files/retention_policies.h"
 #include "archive/object_store/record_log.h"
 
 namespace obt {
@@ -22,9 +23,13 @@ struct StandbyRule {
   std::uint32_t kept_count = 0;
   std::int32_t priority = 0;
   std::string token_name;
+  NodeId source_node = kNoNode;  // Release 0.5.0 did not record it.
 
-  OBT_FIELDS(source_node_name, source_stream, kept_count, priority, token_name)
+  OBT_FIELDS(source_node_name, source_stream, kept_count, priority, token_name, source_node)
 };
+
+// The name that the rule's source has now, after any rename. Blocks.
+std::string find_source_name(const StandbyRule& rule, const NodeNames& names, const Catalog& catalog);
 
 // Not thread-safe.
 class StandbyRules {

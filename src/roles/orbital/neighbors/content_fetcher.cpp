@@ -217,7 +217,10 @@ void ContentFetcher::handle_reply(NodeId holder, const ReadReply& reply, const B
   if (!is_valid || fetch.excluded_nodes.contains(holder) || fetch.payload_tag != entry->payload_tag ||
       !space_.is_reserved(entry->id) || context_.store.get_pending_bytes() > 2 * kMaximumReadWindowBytes)
     return target.pending_ranges.remove_range(read->range);
-  if (read->encoding == Encoding::kPayload) entry->receiving.add_range(read->range);
+  if (read->encoding == Encoding::kPayload) {
+    entry->receiving.add_range(read->range);
+    agent_.ledger.record_trace(TraceEventType::kOffered, *entry, holder, read->range);
+  }
   context_.store.write_fragment(
       {target.descriptor, read->range.begin, data, reply.begin_state, reply.end_state, reply.inner_states,
        /*payload_tag=*/0, reply.checksums},

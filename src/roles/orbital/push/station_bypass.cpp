@@ -90,8 +90,10 @@ bool StationBypass::is_cut_off(NodeId station, Duration ground_silence) const {
 
 void StationBypass::handle_station_signal(NodeId station, const CustodySignal& signal) {
   Custodian& state = custodians_[station];
-  // A posted signal can be from an outage that has ended. A reply is current, also after a restart.
-  if (signal.query_nonce == 0 && signal.version < state.signal_version) return;
+  // A signal can be from an outage that has ended, because it has queued behind the station's backlog. The
+  // reply to a later query is current, also after a restart.
+  if (signal.version < state.signal_version && signal.query_nonce <= state.reply_nonce) return;
+  state.reply_nonce = std::max(state.reply_nonce, signal.query_nonce);
   state.signal_version = signal.version;
   state.query_time.reset();
   state.forwarding_time = context_.get_time() + clamp_delay(signal.forwarding_delay);

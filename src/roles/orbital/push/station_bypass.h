@@ -39,6 +39,7 @@ class StationBypass {
     ByteTotal unacknowledged_bytes;
     ByteTotal bypassable_bytes;              // Unacknowledged, and not yet bypassed.
     std::uint64_t signal_version = 0;        // Of its last signal.
+    std::uint64_t reply_nonce = 0;           // Of the last query that it has answered.
     MonotonicTime forwarding_time;           // When its backlog should be gone, according to its last signal.
     MonotonicTime nominal_deadline;          // Until then, its backhaul_mbps explains that backlog.
     std::optional<MonotonicTime> late_time;  // Since when gateway replies have shown it to be late.
