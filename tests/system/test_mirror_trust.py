@@ -164,10 +164,9 @@ def test_copy_at_the_path_of_the_primary_does_not_write_to_its_mirror(cluster):
 
 def test_foreign_deletion_in_the_mirror_is_a_problem(cluster):
     start_with_mirror(cluster)
-    file = cluster.publish_file("first")
-    cluster.run_command("archive-1", "rm", file["id"])
-    records = sorted(cluster.mirror.root.glob("deletions/*"))
-    copy_path(records[-1], records[-1].with_name(f"{len(records):012}"))
+    cluster.publish_file("first")
+    # Any record with a valid checksum will do.
+    copy_path(cluster.mirror.root / "mirror/states/1", cluster.mirror.root / "deletions/000000000000")
     assert "deletions/" in json.dumps(wait_until(lambda: cluster.find_problem("mirror_unavailable")))
 
 
