@@ -20,3 +20,10 @@ released with that mirror, whatever the primary has lost.
 
 Most first failures were the checker's: it took a file that an earlier restore had lost, or a deleted one whose commit had expired, for one that was never mirrored. Three were the product's, and
 have entries in bugs/. Consumers that take files are still left out, because such a file waits for `prune --vanished`, which the simulated operator does not run.
+
+Two directed seeds, of about 1,400, still fail:
+
+| Seed and `--faults` | Violation | What is known |
+|---|---|---|
+| 57, `damaged_record,damaged_mirror,early_promotion,prune,pause` | `stream_order` | `accept` follows a promotion before the unmirrored pushes are published again. They then count as lost files, and two return to their former paths 2 ms apart, the later one first. |
+| 87, `reattachment,store_restore,lost_primary` | A gateway keeps 200 kB | After three restores and a promotion, a gateway keeps its part of a lost file of which no whole copy remains. Partly traced. |

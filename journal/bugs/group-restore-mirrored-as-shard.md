@@ -10,4 +10,4 @@ Found by a model that reviewed the design.
 
 **Cost.** None.
 
-**Test.** `test_mirror_trust.py::test_confirmed_restore_of_a_rank_has_its_reference_in_the_mirror`.
+**Test.** `test_mirror_trust.py::test_confirmed_restore_of_a_rank_has_its_reference_in_the_mirror`. It also passes on 0.5.0, for a reason that was not traced, so the fault rests on reading.

@@ -78,11 +78,14 @@ void MirrorFaults::add_outage_steps(const MirrorFault& fault) {
   });
   const bool is_replaced = fault.type == kLostMirror || fault.type == kReattachment;
   if (is_replaced) {
-    add_step([this] {
-      if (context_.is_store_mounted) detach_forcibly();
-      return context_.is_store_mounted;
+    const Duration delay = context_.random.draw_duration(0s, 2 * fault.duration);
+    add_step([this, delay] {
+      if (!context_.is_store_mounted) return false;
+      detach_forcibly();
+      context_.record_fault(FaultType::kMirrorError, kObjectStore, delay);  // The cause of mirror_detached.
+      return true;
     });
-    add_delay(context_.random.draw_duration(0s, 2 * fault.duration));
+    add_delay(delay);
   }
   add_step([this, &fault] {
     if (fault.type == kReattachment) remove_mirrored_objects(kUnmountedMirrorRoot);

@@ -63,6 +63,7 @@ void PublicationMonitor::handle_created_path(const SimulatedNode& node, const Pa
 
 void PublicationMonitor::audit_release(const SimulatedNode& node, const TransferId& id) {
   const std::optional<std::size_t> row_index = context_.find_row_index(id);
+  if (row_index) released_rows_.insert(*row_index);
   const auto entry =
       row_index ? unaudited_pushes_.extract(*row_index) : decltype(unaudited_pushes_)::node_type();
   if (!entry) return;
@@ -95,15 +96,16 @@ void PublicationMonitor::handle_promotion(SimulatedFileSystem& store_disk) {
     if (file.direction != Direction::kPush || store_disk.take_snapshot(file.path)) continue;
     // Only its commit shows that a deleted file was mirrored.
     const bool is_deleted = was_deleted(file.path);
+    const std::size_t row_index = parse_transfer_name(file.name).value();
+    const bool has_commit = has_simulated_commit(store_disk, context_.cluster.archive.store, file.path);
     const auto is_earlier_loss = [&](const ObservedFault& fault) {
       if (fault.node != kObjectStore || fault.start < file.time) return false;
-      return is_deleted
-                 ? fault.damaged_logs.contains(
-                       format_log_key(Direction::kPush, context_.cluster.get_node(file.node).name))
-                 : fault.type == FaultType::kFileLoss && fault.row_index == parse_transfer_name(file.name);
+      return is_deleted ? fault.damaged_logs.contains(
+                              format_log_key(Direction::kPush, context_.cluster.get_node(file.node).name))
+                        : fault.type == FaultType::kFileLoss && fault.row_index == row_index;
     };
-    if (std::ranges::any_of(context_.observation.faults, is_earlier_loss) ||
-        (is_deleted && has_simulated_commit(store_disk, context_.cluster.archive.store, file.path)))
+    if ((is_deleted && has_commit) || ((has_commit || released_rows_.contains(row_index)) &&
+                                       std::ranges::any_of(context_.observation.faults, is_earlier_loss)))
       continue;
     spdlog::info("the promoted store lacks {}", file.path);
     recorded_files_.erase({file.path, file.sha256});

@@ -23,7 +23,7 @@ class PublicationMonitor {
   void handle_detachment() { mirrored_pushes_.clear(); }
   void skip_primary_audits() { is_primary_audited_ = false; }  // Until handle_promotion().
   // The checks treat the pushes that the promoted store lacks as if they had never been published.
-  // Those that an earlier fault has removed stay lost.
+  // Released or logged ones that an earlier fault has removed stay lost.
   void handle_promotion(SimulatedFileSystem& store_disk);
   void verify_files();  // Sets ObservedFile::is_intact_at_end.
   bool was_restored(NodeId node, std::size_t row_index) const {
@@ -60,6 +60,7 @@ class PublicationMonitor {
   std::map<std::size_t, StoredPush> unaudited_pushes_;  // By row index.
   std::map<std::size_t, StoredPush>
       mirrored_pushes_;  // Likewise. Released with the attached, complete mirror.
+  std::set<std::size_t> released_rows_;
   std::set<std::pair<NodeId, std::size_t>> restored_rows_;
 };
 

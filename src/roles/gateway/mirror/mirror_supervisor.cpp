@@ -201,7 +201,7 @@ void MirrorSupervisor::start_pass() {
                        [this] { last_poll_.lacks_epoch = false; });
   }
   if (last_poll_.mirror_state->role == MirrorRole::kIncomplete) return complete_mirror();
-  if (now < next_unlogged_pass_time_) return;
+  if (now < next_unlogged_pass_time_ && !pass_error_) return;  // Only a pass ends that error.
   const bool is_forced = now >= next_forced_pass_time_;
   submit_pass([is_forced](StoreMirror& mirror) { mirror.copy_unlogged_state(is_forced); },
               [this, is_forced, now] {
