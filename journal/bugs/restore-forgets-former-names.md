@@ -1,20 +1,15 @@
-# After a restore, a former name reused sequence numbers or lost a file's record
+# A restore handled only the current names of satellites
 
-Found by the `operator` tester, a model (`restore_reuses_numbers_of_former_name`, `restore_across_rename`). 0.3.0 has it too.
+**Found by** a model that tested the operator's tools.
 
-**How it showed.** sat-01 published files after a backup, was renamed or removed, and the backup was restored. A later replacement named sat-01 got those
-numbers again. Once a lost file was copied back it was `latest`, and `prune --keep 1` deleted the replacement's push. A gateway with a new disk listed the lost
-file under the new name, and `get sat-01/STREAM/latest` returned an older one.
+| After a rename, and then | Result in 0.5.0 | Cause | Fix |
+|---|---|---|---|
+| A restore of only `objects/` | The whole archive stayed `store_rolled_back`, however often it was accepted. | The epoch closed the logs of current names, and those that existed. `objects/OLD` without a log was a new loss each time. | It also closes the log of each directory in `objects/`. |
+| The same, with a lost gateway disk | The intact files of the former name were `failed`, and the remedy was `abandon`. | A reported name counted only if its log had had the node, and that log was gone. | If the file exists under the reported name, and the log is empty, the gateway first logs the node's departure there. |
+| A restore of a backup | A checkpoint did not return from its satellite's intact base. | Missing files were listed by current names. | They are listed for each log, and selected by node id. The satellite supplies its copy under its new name. |
 
-**Cause.** Lost outcomes were restated only in the logs of configured names. Those of a former name stayed in one gateway's catalog, and those that the node
-restated were given its current name.
+**Wrong guess.** My first departure record was never written, without an error: `append_batch()` only reads on until its log object has searched for the end.
 
-**Fix.** The gateway appends them to the former name's log. It accepts a former name from a node if that log has had the node's id, no node has the name now, and the
-file is not stored under the current one.
+**Cost.** One listing of `objects/` for each `accept`, and one of `records/` every 2 s while files are missing.
 
-**Limit.** If every gateway has lost its disk too, and another node has taken the name or the backup has no record of it, the file is `failed` under its node's
-current name.
-
-**Cost.** One more batch for each former name in a restore.
-
-**Tests.** In `test_renames.py`: `test_replacement_reuses_no_number_that_a_restore_has_lost` and `test_file_that_a_restore_has_lost_keeps_its_former_name`.
+**Tests.** `test_restore_after_rename.py`, on both stores.

@@ -227,10 +227,11 @@ void BaseStore::unshare_bases() const {
     store_.unshare_object(describe_retained_base(key.sequence, key.sha256).key);
 }
 
-bool BaseStore::restore_visible_file(const BaseFile& base) const {
+bool BaseStore::restore_visible_file(const BaseFile& base, const BaseStore& owner) const {
   const ObjectDescriptor retained = describe_retained_base(base.sequence, base.sha256);
   if (probe_copy(store_, retained, base, {}) != CopyState::kIntact) return false;
-  const CopyState state = copy_object(store_, retained, describe_visible_file(base), base.size_bytes).state;
+  const CopyState state =
+      copy_object(store_, retained, owner.describe_visible_file(base), base.size_bytes).state;
   if (state == CopyState::kCorrupt) remove_corrupt_base(retained);
   return state == CopyState::kIntact;
 }

@@ -47,7 +47,8 @@ class BaseStore {
   void remove_base(const BaseKey& key) const;
   void unshare_bases() const;  // Release 0.3.0 retained hard links to the visible files.
   // Writes the visible file again. Returns false if the retained base is absent, unreadable or corrupt.
-  bool restore_visible_file(const BaseFile& base) const;
+  // `owner` has the file, under the name that the node had at its publication.
+  bool restore_visible_file(const BaseFile& base, const BaseStore& owner) const;
 
   std::string format_stream_key() const;
 

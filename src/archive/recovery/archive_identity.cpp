@@ -88,6 +88,11 @@ void begin_epoch(ObjectStore& store, std::set<std::string> closed_logs, std::spa
     if (!log.lost_indices.empty()) damaged_logs.insert(key);
   }
   std::ranges::move(list_log_keys(store), std::inserter(closed_logs, closed_logs.end()));
+  // The files of a former name may have outlived its log.
+  for (const std::string& name : store.list_children("objects")) {
+    if (const std::string key = format_log_key(Direction::kPush, name); is_log_key(key))
+      closed_logs.insert(key);
+  }
   for (const std::string& key : closed_logs) {
     const RecordLog log = open_log(store, key);
     AcceptedLog& accepted = epoch.logs[key] = log.survey_records(damaged_logs.contains(key));

@@ -17,6 +17,18 @@ constexpr std::uint64_t kMaximumSequence = std::uint64_t{1} << 48;
 
 std::string format_progress_record(const std::string& node_name) { return "outcome_cursor/" + node_name; }
 
+// Begins the log of `name` again if the store has lost all of it, with the node's move to next_name. Blocks.
+bool restate_departure(ObjectStore& store, const std::string& name, NodeId author, NodeId node,
+                       const std::string& next_name) {
+  const PublicationLog log(store, name, author);
+  if (!store.list_children(log.get_key()).empty()) return false;
+  const LogPosition start{.epoch = store.find_log_registry()->get_epoch()->number};
+  if (log.read_batches(start, Takeover::kAnyBatch).end == start)
+    log.append_batch(
+        start, {.author = author, .assignment = LogAssignmentChange{.node = node, .next_name = next_name}});
+  return has_log_had_node(store, name, node);
+}
+
 // Throws kInvalidArgument.
 void validate_outcome(const TransferStatus& status) {
   validate_stream_name(status.stream);
@@ -215,6 +227,10 @@ void OutcomeReconciler::assign_former_names(const Comparison& comparison,
     if (former_names.contains(status.id) || status.state != TransferState::kVisible) continue;
     if (!is_former_name.contains(reported.node_name))
       is_former_name[reported.node_name] = has_log_had_node(*store_, reported.node_name, comparison.node);
+    if (!is_former_name.at(reported.node_name) && reported.node_name != comparison.node_name &&
+        store_->find_absent_objects({format_file_key(reported)}).empty())
+      is_former_name[reported.node_name] = restate_departure(*store_, reported.node_name, context_.self,
+                                                             comparison.node, comparison.node_name);
     // During a rolling rename, the gateway may have had the new name before the node.
     if (!is_former_name.at(reported.node_name) ||
         store_->find_absent_objects({format_file_key(status)}).empty())

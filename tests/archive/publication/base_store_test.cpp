@@ -93,11 +93,11 @@ TEST_F(BaseStoreTest, WrongSizeInAManifestRemovesNoBase) {
 
 TEST_F(BaseStoreTest, OnlyAnIntactBaseRestoresTheVisibleFile) {
   disk.remove_path(visible_path);
-  EXPECT_TRUE(bases.restore_visible_file(base));
+  EXPECT_TRUE(bases.restore_visible_file(base, bases));
   EXPECT_EQ(read_whole_file(disk, visible_path), content);
   disk.remove_path(visible_path);
   disk.flip_bit(retained_path, 5);
-  EXPECT_FALSE(bases.restore_visible_file(base));
+  EXPECT_FALSE(bases.restore_visible_file(base, bases));
   EXPECT_FALSE(disk.get_status(visible_path));
 }
 

@@ -24,12 +24,15 @@ BaseFile describe_base(const TransferStatus& file) {
 // A node ignores a request for a final transfer, so the request has an id that no transfer has.
 TransferId derive_request_id(const TransferId& file_id) { return {0, file_id.nonce}; }
 
-// Returns false if the file remains missing.
+// Returns false if the file remains missing. The node supplies its copy under current_name.
 bool restore_file(const std::shared_ptr<ObjectStore>& shared_store, Catalog& catalog,
-                  const TransferStatus& file) {
+                  const TransferStatus& file, const std::string& current_name) {
   ObjectStore& store = *shared_store;
   if (store.find_absent_objects({format_file_key(file)}).empty()) return true;
-  if (!BaseStore(store, "objects/" + file.node_name, file.stream).restore_visible_file(describe_base(file)))
+  const BaseStore owner(store, "objects/" + file.node_name, file.stream);
+  if (!owner.restore_visible_file(describe_base(file), owner) &&
+      (current_name == file.node_name || !BaseStore(store, "objects/" + current_name, file.stream)
+                                              .restore_visible_file(describe_base(file), owner)))
     return false;
   // An abandonment during the write has found no object to remove. Any gateway may have logged it.
   PublishedFiles(catalog, shared_store).apply_new_deletions();
@@ -66,9 +69,9 @@ JobAttempt CheckpointRestorer::prepare_restoration() {
     requests_.clear();
     return {};
   }
-  std::vector<std::string> node_names;
+  std::map<NodeId, std::string> node_names;
   for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
-    if (peers_.select_gateway(node) == context_.self) node_names.push_back(context_.get_name(node));
+    if (peers_.select_gateway(node) == context_.self) node_names[node] = context_.get_name(node);
   }
   std::set<TransferId> lost_request_ids;
   for (const auto& [id, request] : requests_ | std::views::values | std::views::join) {
@@ -76,11 +79,13 @@ JobAttempt CheckpointRestorer::prepare_restoration() {
   }
   const auto files = std::make_shared<std::vector<TransferStatus>>();  // They remain missing.
   return {[this, node_names, lost_request_ids, files] {
-            for (const std::string& name : node_names) {
+            // A file keeps the name that its node had.
+            for (const std::string& name : store_->list_children(kPublicationLogsKey)) {
               for (TransferStatus& file : catalog_.list_missing_files(kMaximumFilesPerNode, name)) {
-                if (file.state == TransferState::kVisible && file.content && file.content->can_be_base &&
+                if (file.node_name == name && node_names.contains(file.orbital_node) &&
+                    file.state == TransferState::kVisible && file.content && file.content->can_be_base &&
                     (lost_request_ids.contains(derive_request_id(file.id)) ||
-                     !restore_file(store_, catalog_, file)))
+                     !restore_file(store_, catalog_, file, node_names.at(file.orbital_node))))
                   files->push_back(std::move(file));
               }
             }
