@@ -20,6 +20,10 @@ stores them. `/metrics` names streams only to a token that covers all.
 | A restore's row keeps its file name, size and SHA-256. | The file is in the covered stream's inbox, where the token may read it, and `get` needs the digest. |
 | A group's steps and their states need only the group. | They name no stream. |
 
+**The first fix lost data.** A model that tested it let a restricted token replace the operator's rule for a group. I had made a rule skip what its
+prefixes do not cover, so the fleet's `--keep 1` took over, and deleted those members. A stream's rule also still reached an uncovered group. My test had
+no default rule. Now a token can set or remove a rule only if it covers every file of the scope, and its rule keeps any uncovered file that follows.
+
 **Cost.** A restricted token's counts take one index range for each prefix and category, and one pass over the pending transfers. Other tokens' counts
 are unchanged. A scrape without a token loses the labels. The request has one more field, which nodes of 0.5.0 forward unread; a satellite of 0.5.0 does
 not set it, so its own tokens reach a covered group's other streams until its upgrade. Rules that 0.5.0 stored have no prefixes.

@@ -1,4 +1,5 @@
 // Requests that manage the archive's standing retention rules.
+#include "api/authorization.h"
 #include "api/handlers.h"
 #include "archive/files/retention_policies.h"
 #include "base/config/text_values.h"
@@ -64,6 +65,29 @@ RetentionScope resolve_removed_scope(const ApiCall& call, const RetentionPolicie
   return scope;
 }
 
+// Setting or removing a rule decides about every file of its scope.
+void authorize_scope(const ApiCall& call, const RetentionScope& scope) {
+  if (!call.token.is_restricted()) return;
+  const auto authorize_file = [&](const TransferStatus& file) {
+    authorize_transfer(call.token, file, TransferAccess::kChange);
+  };
+  const PublishedFiles files = call.get_published_files();
+  files.read_all_logs();
+  if (scope.group.empty()) {
+    return call.node.get_catalog().visit_statuses(authorize_file, {.node_name = scope.node_name,
+                                                                   .direction = Direction::kPush,
+                                                                   .stream = scope.stream,
+                                                                   .states = {TransferState::kVisible},
+                                                                   .is_deleted = false});
+  }
+  for (const GroupHistory& history : files.list_groups({.group = scope.group}).histories) {
+    files.visit_group_steps(history, std::nullopt, [&](const std::vector<GroupStep>& steps) {
+      for (const GroupStep& step : steps) std::ranges::for_each(step.members, authorize_file);
+      return true;
+    });
+  }
+}
+
 }  // namespace
 
 HttpResponse list_retention_policies(const ApiCall& call) {
@@ -93,6 +117,7 @@ HttpResponse set_retention_policy(const ApiCall& call) {
                 "keep=0 without older_than would delete each file as it appears");
   RetentionPolicies policies(*store, call.node.get_catalog());
   read_retention_policies(call, policies);
+  authorize_scope(call, scope);
   policies.set_policy(scope, policy);
   call.get_published_files().fence_deletions();
   return make_json_response(describe_retention_policy(policies, scope, policies.get_policies().at(scope)));
@@ -103,6 +128,7 @@ HttpResponse remove_retention_policy(const ApiCall& call) {
   RetentionPolicies policies(*store, call.node.get_catalog());
   read_retention_policies(call, policies);
   const RetentionScope scope = resolve_removed_scope(call, policies);
+  authorize_scope(call, scope);
   const RetentionPolicy policy = policies.remove_policy(scope);
   call.get_published_files().fence_deletions();
   return make_json_response(describe_retention_policy(policies, scope, policy));

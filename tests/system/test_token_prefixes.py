@@ -122,7 +122,7 @@ def test_no_operation_names_or_changes_what_the_token_does_not_cover(cluster):
             leaks += [(node, method, target, name) for name in secrets if name in text and name not in target]
     assert leaks == []
 
-    # The rule of team-group is older than this one.
+    # Retention has run once this rule has taken effect.
     options = ("--group", "team-own", "--run-id", "a", "--rank", 0, "--rank-count", 1)
     for step in 3, 4:
         push_text(cluster, "team-own", f"step {step}", *options, "--step", step)
@@ -162,3 +162,41 @@ def test_covered_rank_is_delivered_and_metrics_name_streams_only_for_a_token_tha
                 1
             ].decode()
             assert ("secret-" in text) == has_names
+
+
+@pytest.mark.parametrize("scope", ["group=team-group", "stream=team-members"])
+def test_rule_for_uncovered_files_is_neither_replaced_nor_removed(cluster, scope):
+    def send_rule(target, headers):
+        return send_request(open_connection(cluster, "archive-1"), "POST", target, headers=headers)[0]
+
+    assert send_rule(f"/v1/retention?{scope}&keep=10", get_token_header(cluster, "archive-1")) == 200
+    headers = create_team_header(cluster, "archive-1")
+    assert send_rule(f"/v1/retention?{scope}&keep=100", headers) == 403
+    assert send_rule(f"/v1/retention/remove?{scope}", headers) == 403
+
+
+def test_rule_of_a_token_keeps_the_uncovered_files_that_follow_it(cluster):
+    headers = create_team_header(cluster, "archive-1")
+    for scope in ("group=team-later", "stream=team-later"):
+        connection = open_connection(cluster, "archive-1")
+        assert send_request(connection, "POST", f"/v1/retention?{scope}&keep=1", headers=headers)[0] == 200
+    cluster.run_command("archive-1", "retention", "set", "--keep", 1)
+    groups = (("secret-later", "team-later"), ("team-later", "secret-later"), ("other", "other"))
+    for (stream, group), step in itertools.product(groups, (1, 2)):
+        push_text(
+            cluster,
+            stream,
+            f"{step}",
+            "--group",
+            group,
+            "--step",
+            step,
+            "--run-id",
+            "a",
+            "--rank",
+            0,
+            "--rank-count",
+            1,
+        )
+    wait_until(lambda: len(cluster.list_files("sat-01/other")) == 1)
+    assert [len(cluster.list_files(f"sat-01/{stream}")) for stream, _ in groups[:2]] == [2, 2]

@@ -87,7 +87,6 @@ const RetentionPolicy* RetentionTable::find_policy(const TransferStatus& push,
   for (const auto& [scope, policy] : policies_) {
     if ((!scope.group.empty() && scope.group != group) ||
         (!scope.stream.empty() && scope.stream != push.stream) ||
-        !covers_name(policy.stream_prefixes, push.stream) ||
         (!scope.node_name.empty() && !covers_node(scope, push.node_name, push.orbital_node)))
       continue;
     const std::tuple specificity(!scope.group.empty(), !scope.stream.empty(), !scope.node_name.empty(),
@@ -96,7 +95,11 @@ const RetentionPolicy* RetentionTable::find_policy(const TransferStatus& push,
     best_policy = &policy;
     best_specificity = specificity;
   }
-  return best_policy == nullptr || is_suspended(*best_policy) ? nullptr : best_policy;
+  if (best_policy == nullptr || is_suspended(*best_policy)) return nullptr;
+  // A less specific rule may keep fewer files than the one that this rule has replaced.
+  const bool is_covered = covers_name(best_policy->stream_prefixes, push.stream) &&
+                          (group.empty() || covers_name(best_policy->stream_prefixes, group));
+  return is_covered ? best_policy : nullptr;
 }
 
 bool RetentionPolicies::try_append_change(const Change& change) {

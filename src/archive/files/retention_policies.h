@@ -24,7 +24,7 @@ struct RetentionPolicy {
   std::uint64_t kept_count = 1;
   std::optional<Duration> minimum_age;
   std::uint64_t epoch = 0;  // In which it was set.
-  // Of the token that set it. A group's policy applies to no member in another stream.
+  // Of the token that set it. The policy keeps every file whose stream or group they do not cover.
   std::vector<std::string> stream_prefixes;
 
   OBT_FIELDS(kept_count, minimum_age, epoch, stream_prefixes)
