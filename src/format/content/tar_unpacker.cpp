@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/core/error.h"
+#include "base/core/rounding.h"
 #include "format/content/containers/tar_header.h"
 
 namespace obt {

@@ -1,6 +1,7 @@
 // The part of CheckpointOutbox that applies --keep-latest.
 #include "format/manifest/succession.h"
 #include "programs/cli/outbox/outbox.h"
+#include "programs/cli/source_version.h"
 
 namespace obt {
 namespace {
