@@ -80,7 +80,7 @@ paths:
       summary: Request every shard below the prefix `name`, which ends with a slash.
       description: >-
         An error may come with `pull_counts` and `transfers`, which then say what was accepted. An orbital node returns
-        the one transfer PREFIX/*, which becomes the pull of the last shard.
+        the one transfer PREFIX/*, which ends with its last shard. It is `visible`, without a path or an event, only if all are.
       parameters:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/stream"

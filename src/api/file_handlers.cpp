@@ -35,6 +35,9 @@ TransferStatus get_published_transfer(const ApiCall& call) {
   if (is_unmirrored(status))
     throw Error(ErrorCode::kNotFound, "transfer {} is queued, not visible: {}", call.id_text,
                 status.reason.text);
+  if (is_delivered_prefix(status))
+    throw Error(ErrorCode::kNotFound, "transfer {} is a prefix, which has no file; name one of its shards",
+                call.id_text);
   if (status.path.empty()) {
     throw Error(ErrorCode::kNotFound, "transfer {} is {}, not visible", call.id_text,
                 to_string(status.state));

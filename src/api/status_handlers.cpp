@@ -104,7 +104,7 @@ void mark_vanished_file(const ApiCall& call, TransferStatus& status) {
   const bool is_in_archive =
       call.node.get_self().role == Role::kArchive && status.direction == Direction::kPush;
   if (!(is_in_inbox || is_in_archive) || get_reported_state(status) != TransferState::kVisible ||
-      status.is_deleted || is_supply_stream(status.stream))
+      status.is_deleted || is_supply_stream(status.stream) || is_delivered_prefix(status))
     return;
   try {
     status.is_deleted = is_absent_from_store(call, status);
@@ -198,7 +198,8 @@ HttpResponse list_events(const ApiCall& call) {
       event.status = copy_with_missing_flag(std::move(event.status), false);
       event.status.is_deleted = true;
     }
-    if (!call.token.covers_stream(event.status.stream)) continue;
+    // A `visible` event announces a file.
+    if (!call.token.covers_stream(event.status.stream) || is_delivered_prefix(event.status)) continue;
     entries.emplace_back(describe_transfer(event.status, call.get_name_lookup(), call.token))
         .add_field("cursor", event.cursor);
     if (event.completes_step && call.token.covers_stream(find_group_member(event.status)->group))

@@ -78,7 +78,7 @@ JsonWriter describe_status_fields(const TransferStatus& status, const NodeNameLo
     transfer.add_field("report_time", status.remote_update_time);
   }
   if (status.state == TransferState::kVisible) {
-    transfer.add_field("sequence", status.sequence);
+    if (!is_delivered_prefix(status)) transfer.add_field("sequence", status.sequence);
     transfer.add_field("is_deleted", status.is_deleted);
     if (status.is_order_unproven) transfer.add_field("order_proven", false);
   }

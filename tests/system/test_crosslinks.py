@@ -4,7 +4,7 @@ import collections
 import csv
 import json
 
-from lab_support import run_obt, write_scenario, write_table
+from lab_support import Cluster, run_obt, write_scenario, write_table
 
 
 def plan_crosslinks(tmp_path, plane_count, plane_size, *options, **run_options):
@@ -88,3 +88,27 @@ def test_source_leaves_a_slow_relay_for_its_own_unplanned_pass(tmp_path):
     run_obt("lab", "simulate", scenario, "--output", tmp_path / "output")
     report = json.loads((tmp_path / "output" / "report.json").read_text())
     assert report["rows"][0]["state"] == "visible"
+
+
+def test_listing_keeps_a_relayed_contact_open(tmp_path):
+    scenario = write_scenario(
+        tmp_path / "scenario",
+        nodes=("sat-01", "sat-02", "gs-01", "archive-1"),
+        contacts=("sat-01,gs-01,0,3600,50,2,0,40,1",),
+    )
+    header = "node,peer,start,end,mbps"
+    write_table(scenario / "crosslink_plan.csv", header, ["sat-01,sat-02,0,3600,100"])
+    write_table(
+        scenario / "crosslinks.csv", f"{header},loss_percent,delay_ms", ["sat-01,sat-02,0,3600,100,0,24"]
+    )
+    directory = tmp_path / "corpus" / ("d" * 200)
+    directory.mkdir(parents=True)
+    for index in range(1500):
+        (directory / str(index)).write_text("content")
+    cluster = Cluster(scenario, tmp_path / "output")
+    try:
+        cluster.run_command("archive-1", "put", directory.parent, "corpus", "--each")
+        # It counts only the time without a contact, of which a polling node has 18 s at once.
+        assert len(cluster.run_json("sat-02", "shards", "corpus/", "--timeout", 15)["shards"]) == 1500
+    finally:
+        cluster.stop_processes()

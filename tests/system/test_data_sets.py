@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 from command_support import push_path, read_tree, write_random_file
+from lab_support import wait_until
 from s3_support import format_archive_settings
 
 
@@ -109,3 +110,18 @@ def test_mistyped_restore_blocks_nothing(fleet, tmp_path):
         arguments = ("pull", f"objects/{path}", "--stream", "restore", "--timeout", 60)
         fleet.run_command("sat-02", *arguments, expected_status=expected_status)
         fleet.run_command("archive-1", *arguments, "--to", "sat-02", expected_status=min(expected_status, 1))
+
+
+def test_restore_of_a_pending_push_is_refused_after_its_abandonment(start_cluster, tmp_path):
+    cluster = start_cluster(
+        nodes=("sat-01", "sat-02", "gs-01", "gs-02", "archive-1"),
+        contacts=("sat-01,gs-01,0,3600,0.5,5,0,10,1", "sat-02,gs-02,0,3600,200,50,0,10,1"),
+    )
+    push = cluster.run_json(
+        "sat-01", "push", write_random_file(tmp_path / "step-1", 20_000_000), "--stream", "job"
+    )
+    wait_until(lambda: cluster.run_json("archive-1", "status")["transfers"])
+    arguments = ("pull", "objects/sat-01/job/1", "--stream", "restore", "--timeout", 60)
+    restore = cluster.run_json("sat-02", *arguments, expected_status=5)
+    cluster.run_command("archive-1", "abandon", push["id"])
+    wait_until(lambda: cluster.run_json("sat-02", "status", restore["id"])["state"] == "refused")

@@ -82,7 +82,7 @@ def test_prefix_without_a_contact_survives_a_restart_and_keeps_its_position(clus
 
     assert cluster.run_json("sat-01", "wait", single["id"], "--timeout", 100)["sequence"] == 71
     assert [file["name"] for file in list_files(cluster)] == [*names, names[3]]
-    assert cluster.run_json("sat-01", "status", request["id"])["name"] == names[-1]
+    assert cluster.run_json("sat-01", "wait", request["id"])["name"] == "corpus/*"
     refusal = cluster.run_json("sat-01", "wait", missing["id"], expected_status=3)
     assert refusal["reason"] == "the archive has no shard below none/"
 
@@ -98,7 +98,10 @@ def test_prefetch_bounds_a_stream_and_leaves_room_for_a_restore(start_cluster, t
     cluster.run_command("sat-01", "pull", "model", "--stream", "restore", "--priority", 9, "--timeout", 60)
 
     def is_waiting(pull):
-        return "prefetch" in pull["reason"] and pull["eta"] is None and pull["custody_bytes"] == 0
+        is_shard = pull["name"] in names
+        return (
+            is_shard and "prefetch" in pull["reason"] and pull["eta"] is None and pull["custody_bytes"] == 0
+        )
 
     wait_until(lambda: sum(map(is_waiting, list_pulls(cluster))) == 17)
     cluster.kill_node("sat-01")
@@ -174,3 +177,13 @@ def test_tree_links_the_files_of_a_stream(cluster, tmp_path):
         "no link"
         in cluster.run_command("sat-01", "tree", "data", tmp_path / "occupied", expected_status=1).stderr
     )
+
+
+def test_delivered_prefix_is_no_file_although_a_shard_has_its_name(cluster, tmp_path):
+    cluster.run_command("archive-1", "put", write_random_file(tmp_path / "shard", 10), "corpus/*")
+    [shard] = cluster.run_json("sat-01", "pull", "corpus/", "--stream", "data", "--wait")["transfers"]
+    prefix_id = list_pulls(cluster)[-1]["id"]
+    assert [file["id"] for file in list_files(cluster)] == [shard["id"]]
+    assert cluster.run_json("sat-01", "tree", "data", tmp_path / "tree")["file_count"] == 1
+    for command in (("get", prefix_id, tmp_path / "copy"), ("ls", prefix_id), ("rm", prefix_id)):
+        assert "is a prefix" in cluster.run_command("sat-01", *command, expected_status=1).stderr

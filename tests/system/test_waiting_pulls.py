@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from archive_cluster import ArchiveCluster, remove_path
+from archive_cluster import ArchiveCluster, copy_path, remove_path
 from lab_support import PLAN_HEADER, wait_until
 
 SHARD_COUNT = 40
@@ -111,3 +111,40 @@ def test_data_set_without_its_list_is_refused_and_blocks_nothing(cluster):
     (refusal,) = cluster.run_json("archive-1", "status", "--state", "refused")["transfers"]
     assert refusal["reason"].startswith("32 pulls of this data set are refused")
     assert deliver_pulls(cluster, single_pull) == [f"content {index}" for index in (*range(8), 0)]
+
+
+def test_decommission_fails_the_waiting_pulls(cluster):
+    pulls = cluster.run_json("archive-1", *PULL)["transfers"]
+    cluster.run_command("archive-1", "decommission", "sat-01")
+    wait_until(lambda: cluster.run_json("archive-1", "status")["counts"]["failed"] == SHARD_COUNT)
+    assert list_ids(cluster.run_json("archive-1", "status", "--state", "failed")["transfers"]) == list_ids(
+        pulls
+    )
+    cluster.run_command("archive-1", "wait", pulls[-1]["id"], "--timeout", 60, expected_status=5)
+
+
+def test_outcome_that_is_logged_again_keeps_its_content(cluster):
+    request = (*PULL, "--idempotency-key", "run")
+    pulls = cluster.run_json("archive-1", *request)["transfers"]
+    log = cluster.store / "pulls" / "sat-01"
+    wait_until(lambda: len(list(log.iterdir())) == 2)
+    copy_path(log, cluster.directory / "backup")
+    deliver_pulls(cluster, pulls[-1])
+    for gateway in GATEWAYS:
+        wait_until(
+            lambda gateway=gateway: cluster.run_json(gateway, "status")["counts"]["visible"] == SHARD_COUNT
+        )
+    cluster.kill_nodes(*cluster.processes)
+    remove_path(log)
+    copy_path(cluster.directory / "backup", log)
+    cluster.start_nodes(*GATEWAYS)
+    cluster.accept_rollback()
+    first_names = {path.name for path in (cluster.directory / "backup").iterdir()}
+    wait_until(
+        lambda: any(b"shard-7" in path.read_bytes() for path in log.iterdir() if path.name not in first_names)
+    )
+    for gateway in GATEWAYS:
+        cluster.wipe_node(gateway)
+    cluster.start_nodes(*GATEWAYS)
+    wait_until(lambda: cluster.run_json("archive-1", "status")["counts"]["visible"] > 0)
+    assert all(pull["sha256"] for pull in list_pulls(cluster, "archive-1"))

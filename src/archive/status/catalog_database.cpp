@@ -587,9 +587,9 @@ std::vector<TransferStatus> CatalogDatabase::list_files(const CatalogStream& str
   return run_reader([&](Connection& connection) {
     std::vector<TransferStatus> statuses;
     for (const auto& [category, node_name] : connection.select_categories(query)) {
-      const auto rows =
-          connection.select_statuses("category = ? AND stream = ? AND sequence < ? ORDER BY sequence DESC",
-                                     category, stream.name, clamp_to_column(before_sequence));
+      const auto rows = connection.select_statuses(
+          "category = ? AND stream = ? AND sequence > 0 AND sequence < ? ORDER BY sequence DESC", category,
+          stream.name, clamp_to_column(before_sequence));
       while (statuses.size() < limit && rows->executeStep()) {
         TransferStatus status = decode_row(*rows);
         if (matches_node_spelling(status, stream.node_name)) statuses.push_back(std::move(status));

@@ -89,6 +89,7 @@ std::string format_file_key(const TransferStatus& status) {
 }
 
 std::string format_visible_path(const ClusterConfig& cluster, const TransferStatus& status) {
+  if (is_delivered_prefix(status)) return "";
   const NodeConfig* node = cluster.find_node(status.orbital_node);
   if (status.direction == Direction::kPull)
     return node ? (node->data_directory / format_file_key(status)).string() : status.path;

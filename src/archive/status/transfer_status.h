@@ -50,13 +50,15 @@ struct TransferStatus {
   std::map<NodeId, std::uint64_t> neighbor_bytes;  // As in CustodyEntry.
   std::uint32_t kept_file_count = 0;               // As in Manifest.
   std::uint64_t prefetch_bytes = 0;                // As in Manifest.
+  bool has_visible_shards = false;                 // Of a refused prefix, on its node.
 
   bool operator==(const TransferStatus&) const = default;
   OBT_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority, deadline, state,
              reason, custody_bytes, single_copy_bytes, custodians, blocking_predecessor, eta, deadline_status,
              remote_update_time, final_time, sequence, path, node_name, is_missing, is_deleted, position,
              is_order_unproven, prefix_bytes, submitted_by, abandoned_by, is_superseded, requested_name,
-             kRetiredField<bool>, fingerprint, neighbor_bytes, kept_file_count, prefetch_bytes)
+             kRetiredField<bool>, fingerprint, neighbor_bytes, kept_file_count, prefetch_bytes,
+             has_visible_shards)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority,
                        deadline, state, reason, custody_bytes, single_copy_bytes, custodians,
                        blocking_predecessor, eta, deadline_status, remote_update_time, final_time, sequence,
@@ -76,9 +78,17 @@ inline TransferState get_reported_state(const TransferStatus& status) {
   return status.is_deleted ? TransferState::kAbandoned : TransferState::kFailed;
 }
 
-// The submission of a refused transfer or of a missing file can be tried again.
+// All shards of the transfer PREFIX/* are visible. It has no file itself.
+inline bool is_delivered_prefix(const TransferStatus& status) {
+  return status.direction == Direction::kPull && status.state == TransferState::kVisible &&
+         status.sequence == 0 && !status.content && status.name.ends_with("/*");
+}
+
+// The submission of a refused transfer or of a missing file can be tried again. A prefix that was
+// refused after some of its shards had arrived would deliver those twice.
 inline bool holds_idempotency_key(const TransferStatus& status) {
-  return !status.idempotency_key.empty() && status.state != TransferState::kRefused && !status.is_missing;
+  return !status.idempotency_key.empty() &&
+         (status.state != TransferState::kRefused || status.has_visible_shards) && !status.is_missing;
 }
 
 inline std::string get_file_name(const TransferStatus& status) {

@@ -32,6 +32,10 @@ struct FileOptions {
 void require_visible(const Json& transfer) {
   if (transfer.value("is_deleted", false))
     throw Error(ErrorCode::kNotFound, "{} was deleted", transfer["path"].get<std::string>());
+  if (transfer["state"] == "visible" && !transfer.contains("sequence")) {
+    throw Error(ErrorCode::kNotFound, "transfer {} is a prefix, which has no file; name one of its shards",
+                transfer["id"].get<std::string>());
+  }
   if (transfer["state"] == "visible" || transfer["state"] == "recovered") return;
   throw Error(ErrorCode::kNotFound, "transfer {} is {}, not visible", transfer["id"].get<std::string>(),
               transfer["state"].get<std::string>());

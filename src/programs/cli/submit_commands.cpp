@@ -17,7 +17,6 @@ namespace {
 
 constexpr Duration kAdmissionTimeout = 5s;
 constexpr Duration kAdmissionPollInterval = 50ms;
-constexpr Duration kFailureCheckInterval = 5s;
 
 struct SubmitOptions {
   SubmissionOptions common;
@@ -198,27 +197,12 @@ void wait_for_prefix_listing(ApiClient& client, Json& request) {
   for (Duration elapsed = 0s; elapsed < kAdmissionTimeout; elapsed += kAdmissionPollInterval) {
     const bool makes_progress =
         request["reason_code"] == "waiting_for_reply" || request["reason"] != previous_reason;
-    if (!makes_progress || request["name"] != Json(request["prefix"].get<std::string>() + '*')) return;
+    // Only the release of further shards is progress once the request waits for its first one.
+    const bool is_released =
+        !request.value("blocked_by", Json()).is_null() && request["reason_code"] != "waiting_for_predecessor";
+    if (!makes_progress || is_released || is_final_or_failed(request)) return;
     previous_reason = request["reason"];
     request = client.get_transfer(request["id"], kAdmissionPollInterval);
-  }
-}
-
-// A failed shard blocks the last one, so it ends the wait too.
-void wait_for_last_shard(ClientSession& session, const Json& request, MonotonicTime deadline) {
-  const QueryParameters failures{{"stream", request["stream"]}, {"direction", "pull"}, {"state", "failed"}};
-  while (std::chrono::steady_clock::now() < deadline) {
-    const Json pull = wait_for_transfer(
-        session, request["id"],
-        std::min<MonotonicTime>(deadline, std::chrono::steady_clock::now() + kFailureCheckInterval),
-        /*shows_progress=*/false);
-    session.client.set_cancellation_check([] { return false; });
-    if (is_final_or_failed(pull)) return;
-    try {
-      if (!session.client.get_json("/v1/status", failures)["transfers"].empty()) return;
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kUnavailable) throw;  // Otherwise the node is restarting.
-    }
   }
 }
 
@@ -227,12 +211,14 @@ Json list_prefix_pulls(ApiClient& client, const Json& request) {
   Json pulls = client.get_json(
       "/v1/status", {{"stream", request["stream"]}, {"direction", "pull"}, {"limit", "0"}})["transfers"];
   std::erase_if(pulls.get_ref<Json::array_t&>(), [&](const Json& pull) {
-    return pull["submit_time"] != request["submit_time"] || pull.value("prefix", Json()) != request["prefix"];
+    const bool is_delivered_request = pull["state"] == "visible" && !pull.contains("sequence");
+    return is_delivered_request || pull["submit_time"] != request["submit_time"] ||
+           pull.value("prefix", Json()) != request["prefix"];
   });
   return pulls;
 }
 
-// Prints the pulls that the node has made of the prefix so far. Without a contact, that is only PREFIX/*.
+// Prints the pulls that the node has made of the prefix so far, and then PREFIX/* unless all have arrived.
 ExitStatus pull_prefix_in_orbit(ClientSession& session, const SubmitOptions& options) {
   const auto wait_deadline = options.get_wait_deadline();
   Json result{{"transfers", Json::array()}, {"pull_counts", Json::object()}};
@@ -241,7 +227,8 @@ ExitStatus pull_prefix_in_orbit(ClientSession& session, const SubmitOptions& opt
   Json request = result["transfers"].at(0);
   const ExitStatus status = run_after_acceptance([&] {
     wait_for_prefix_listing(session.client, request);
-    if (wait_deadline) wait_for_last_shard(session, request, *wait_deadline);
+    if (wait_deadline) wait_for_transfer(session, request["id"], *wait_deadline, /*shows_progress=*/false);
+    session.client.set_cancellation_check([] { return false; });
     result["transfers"] = list_prefix_pulls(session.client, request);
     ExitStatus worst_status = ExitStatus::kSuccess;
     for (const Json& pull : result["transfers"])

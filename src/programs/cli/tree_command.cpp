@@ -29,6 +29,7 @@ void replace_superseded_files(ApiClient& client, const std::string& stream, std:
   while (!unseen_ids.empty()) {
     const Json page = client.get_json("/v1/status", query);
     for (const Json& pull : page["transfers"]) {
+      if (!pull.contains("sequence")) continue;  // PREFIX/* has no file.
       unseen_ids.erase(pull["id"]);
       const auto file = files.find(get_file_name(pull));
       if (file != files.end() && pull["sequence"] > file->second["sequence"]) file->second = pull;

@@ -2,6 +2,7 @@
 
 #include "base/config/text_values.h"
 #include "roles/common/processing_time.h"
+#include "roles/common/pull/deferred_request.h"
 #include "roles/common/transfer_factory.h"
 
 namespace obt {
@@ -34,6 +35,11 @@ std::uint64_t count_in_flight_bytes(const CustodyEntry& entry, const PeerTable& 
       size_bytes += progress.in_flight.count_bytes() + progress.unconfirmed.count_bytes();
   }
   return size_bytes;
+}
+
+// The shards of a released prefix have their own bookings, and the stream's later pulls do not precede it.
+bool needs_booking(const CustodyEntry& entry) {
+  return entry.manifest && !entry.is_closed() && !is_released_prefix(*entry.manifest);
 }
 
 std::uint64_t get_file_bytes(const Manifest& manifest) {
@@ -99,6 +105,7 @@ Duration TransferSchedule::scale_interval(Duration interval) const {
 bool TransferSchedule::is_queue_short() const { return ledger_.get_entries().size() <= kShortQueueLength; }
 
 void TransferSchedule::add_entry(const CustodyEntry& entry) {
+  if (!needs_booking(entry)) return remove_entry(entry);
   // A lower priority also moves the predecessors back, which an insertion cannot do.
   const bool is_demoted =
       slots_.contains(entry.id) && entry.manifest->priority < slots_.get(entry.id).priority;
@@ -205,9 +212,12 @@ std::uint64_t TransferSchedule::count_crossed_bytes(const CustodyEntry& entry) c
 std::vector<const CustodyEntry*> TransferSchedule::list_open_entries(Direction direction) const {
   std::vector<const CustodyEntry*> entries;
   for (const auto& [id, entry] : ledger_.get_entries()) {
-    if (entry.direction == direction && entry.manifest && !entry.is_closed()) entries.push_back(&entry);
+    if (entry.direction == direction && needs_booking(entry)) entries.push_back(&entry);
   }
-  std::ranges::stable_sort(entries, {}, &CustodyEntry::submission_index);
+  std::ranges::stable_sort(entries, {}, [](const CustodyEntry* entry) {
+    // A deferred request follows the pulls of its stream, also those that were released after its submission.
+    return std::pair(is_deferred_request(*entry->manifest), entry->submission_index);
+  });
   return entries;
 }
 

@@ -2,6 +2,7 @@
 
 #include "roles/common/command_checks.h"
 #include "roles/common/priority_register.h"
+#include "roles/common/pull/deferred_request.h"
 
 namespace obt {
 
@@ -29,6 +30,10 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
   inbox_.handle_visible_pull = [this](CustodyEntry& entry) {
     neighbors_.handle_visible_pull(entry);
     standby_pruner_.handle_visible_pull(*entry.manifest);
+  };
+  offers_.handle_awaited_request = std::bind_front(&DeferredPulls::expedite_stream, &deferred_pulls_);
+  inbox_.abandon_deferred_predecessors = [this](const Abandonment& request) {
+    if (deferred_pulls_.contains(request.id)) deferred_pulls_.abandon_predecessors(request);
   };
   intake_.shortage_observers.add_observer([this] { inbox_space_.recount_files(); });
   registry_.registration_observers.add_observer([this](const CustodyEntry& entry) {
@@ -135,7 +140,10 @@ void OrbitalRole::submit_pull(NodeId orbital_node, const Submission& submission,
 void OrbitalRole::abandon_transfer(const Abandonment& request, StatusCallback callback, ErrorCallback) {
   const TransferId& id = request.id;
   CustodyEntry* entry = agent_.ledger.find_entry(id);
-  if (deferred_pulls_.contains(id)) deferred_pulls_.abandon_request(request);
+  if (deferred_pulls_.contains(id)) {
+    deferred_pulls_.abandon_request(request);
+    if (!entry->is_closed()) return statuses_.reply_when_final(id, std::move(callback));
+  }
   const bool is_open = entry != nullptr && !entry->is_closed();
   if (is_open) registry_.record_abandoning_token(*entry, request.token_name);
   if (is_open && entry->direction == Direction::kPull) {
@@ -204,9 +212,9 @@ void OrbitalRole::supersede_push(CustodyEntry& entry, const std::string& token_n
 void OrbitalRole::set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
                                ErrorCallback) {
   CustodyEntry* entry = agent_.ledger.find_entry(id);
-  if (deferred_pulls_.contains(id)) deferred_pulls_.set_priority(id, priority);
   if (entry != nullptr && !entry->is_closed()) {
     registry_.revise_manifest(*entry, [&](Manifest& manifest) { manifest.priority = priority; });
+    if (deferred_pulls_.contains(id)) deferred_pulls_.apply_priority(id);
     schedule_.add_entry(*entry);
   }
   statuses_.reply_when_durable(id, std::move(callback));
@@ -229,7 +237,8 @@ bool OrbitalRole::admit_manifest(const Manifest& manifest) {
 
 bool OrbitalRole::admit_fragment(NodeId, const PayloadDescriptor& descriptor, Range) {
   const CustodyEntry* entry = agent_.ledger.find_entry(descriptor.id);
-  return entry != nullptr && pull_reserver_.admit_fragment(*entry, descriptor);
+  return entry != nullptr && !is_deferred_request(*entry->manifest) &&
+         pull_reserver_.admit_fragment(*entry, descriptor);
 }
 
 IntervalSet OrbitalRole::select_evictable_ranges(const CustodyEntry& entry) const {
@@ -271,6 +280,7 @@ void OrbitalRole::apply_final_notice(const FinalNotice& notice) {
       bases_.mark_visible(notice.id, notice.sequence);
     }
   }
+  if (deferred_pulls_.contains(notice.id)) return deferred_pulls_.adopt_outcome(notice);
   if (entry->direction == Direction::kPull && !entry->is_closed())
     return inbox_.adopt_outcome(*entry, notice);
   if (auto status = catalog_.find_status(notice.id); entry->direction == Direction::kPull && status &&
@@ -307,10 +317,15 @@ void OrbitalRole::handle_command(const TransferCommand& command) {
       revised.priority = priority.priority;
       revised.priority_version = priority.version;
     });
+    if (deferred_pulls_.contains(entry->id)) deferred_pulls_.apply_priority(entry->id);
     schedule_.add_entry(*entry);
   }
-  if (command.is_abandonment_requested && entry->direction == Direction::kPull)
-    inbox_.apply_abandonment(*entry, command.abandoned_prefix, command.abandoned_by);
+  if (!command.is_abandonment_requested || entry->direction != Direction::kPull) return;
+  if (!deferred_pulls_.contains(entry->id))
+    return inbox_.apply_abandonment(*entry, command.abandoned_prefix, command.abandoned_by);
+  deferred_pulls_.abandon_request({entry->id, command.abandoned_by});
+  if (command.abandoned_prefix)
+    inbox_.abandon_deferred_predecessors({command.abandoned_prefix->successor_id, command.abandoned_by});
 }
 
 }  // namespace obt

@@ -123,9 +123,9 @@ class OrbitalRole final : public TransferEndpoint, private CustodyListener {
   PullPlanner pull_planner_{agent_.context, *agent_.link,       agent_.peers,   agent_.router, agent_.ledger,
                             statuses_,      inbox_.get_queue(), pull_reserver_, inbox_space_,  neighbors_};
   ShardLister shard_lister_{agent_.context, agent_.peers, agent_.router};
-  DeferredPulls deferred_pulls_{agent_.context, agent_.ledger, catalog_,     statuses_,
-                                registry_,      inbox_,        shard_lister_};
-  PassBidder pass_bidder_{agent_, downlink_, pull_planner_};
+  DeferredPulls deferred_pulls_{agent_.context, agent_.ledger, catalog_, statuses_,
+                                schedule_,      registry_,     inbox_,   shard_lister_};
+  PassBidder pass_bidder_{agent_, downlink_, pull_planner_, shard_lister_};
   OutcomeWitness outcome_witness_;
   RefusalReporter refusals_;
   GroundObstacles ground_obstacles_{agent_.context, agent_.peers, [this] { statuses_.schedule_updates(); }};

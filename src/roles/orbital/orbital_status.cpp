@@ -130,6 +130,7 @@ void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
 
 void OrbitalRole::describe_pull(const CustodyEntry& entry, TransferStatus& status) const {
   if (entry.is_closed()) return;
+  if (deferred_pulls_.contains(entry.id)) return deferred_pulls_.describe_request(status);
   const CustodyEntry* predecessor = inbox_.get_queue().find_predecessor(entry);
   if (predecessor != nullptr) status.blocking_predecessor = predecessor->id;
   const std::optional<Reason> neighbor_reason = neighbors_.describe_pull(entry, status);

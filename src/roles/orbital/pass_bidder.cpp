@@ -12,8 +12,9 @@ constexpr Duration kMaximumDrainDuration = 1s;
 
 }  // namespace
 
-PassBidder::PassBidder(CustodyAgent& agent, const DownlinkSelector& downlink, const PullPlanner& pulls)
-    : agent_(agent), downlink_(downlink), pulls_(pulls) {
+PassBidder::PassBidder(CustodyAgent& agent, const DownlinkSelector& downlink, const PullPlanner& pulls,
+                       const ShardLister& lister)
+    : agent_(agent), downlink_(downlink), pulls_(pulls), lister_(lister) {
   schedule_update();
 }
 
@@ -99,9 +100,10 @@ void PassBidder::update_demand() {
     return status != nullptr && status->plan_version > agent_.context.plan->get_version();
   });
   const WaitingPushes pushes = downlink_.list_waiting_pushes();
-  PassDemand demand{.uplink = compute_bid(pulls_.list_waiting_pulls(), now),
-                    .waiting_push_bytes = pushes.size_bytes,
-                    .has_transfers = awaits_plan || !agent_.ledger.get_entries().empty()};
+  PassDemand demand{
+      .uplink = compute_bid(pulls_.list_waiting_pulls(), now),
+      .waiting_push_bytes = pushes.size_bytes,
+      .has_transfers = awaits_plan || lister_.is_listing() || !agent_.ledger.get_entries().empty()};
   std::optional<PassBid> bid = compute_bid(pushes.entries, now);
   if (!bid && demand_.downlink && discard_slow_read_ahead()) bid = demand_.downlink;
   update_downlink_bid(demand, bid);

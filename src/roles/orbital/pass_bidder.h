@@ -3,13 +3,15 @@
 
 #include "custody/ledger/custody_agent.h"
 #include "roles/orbital/pull/pull_planner.h"
+#include "roles/orbital/pull/shard_lister.h"
 #include "roles/orbital/push/downlink_selector.h"
 
 namespace obt {
 
 class PassBidder {
  public:
-  PassBidder(CustodyAgent& agent, const DownlinkSelector& downlink, const PullPlanner& pulls);
+  PassBidder(CustodyAgent& agent, const DownlinkSelector& downlink, const PullPlanner& pulls,
+             const ShardLister& lister);
 
   void schedule_update();  // After a new transfer.
   void handle_sendable_push();
@@ -24,6 +26,7 @@ class PassBidder {
   CustodyAgent& agent_;
   const DownlinkSelector& downlink_;
   const PullPlanner& pulls_;
+  const ShardLister& lister_;
   // Kept even if the schedule withdraws an admission: its cause may be the rate that another source took.
   std::map<TransferId, WallTime> admitted_deadlines_;
   PassDemand demand_;

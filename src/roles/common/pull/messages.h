@@ -101,8 +101,9 @@ struct PullOfferList {
   std::vector<PullOffer> offers;
   // By request: its stream's last request in the log, which it must name to get a ticket.
   std::map<TransferId, std::optional<TransferId>> last_requests;
+  std::vector<TransferId> awaited_ids;  // The deferred requests that a ground request must follow.
 
-  OBT_FIELDS(offers, last_requests)
+  OBT_FIELDS(offers, last_requests, awaited_ids)
 };
 
 // From a gateway: pulls that the log records as visible. The orbital node returns it, with the other fields.

@@ -18,7 +18,11 @@ ReplyTable::ReplyTable(NodeContext& context, Ledger& ledger, BundleReceiver& rec
 }
 
 void ReplyTable::merge_reply(CustodyEntry& entry, const Manifest& reply) {
-  if (const Manifest* known = find_reply(entry.id); known != nullptr && known->revision >= reply.revision)
+  // A missing file and a push that will never be published have the same revision.
+  const auto get_order = [](const Manifest& manifest) {
+    return std::pair(manifest.revision, manifest.outcome.is_unknown_push);
+  };
+  if (const Manifest* known = find_reply(entry.id); known != nullptr && get_order(*known) >= get_order(reply))
     return;
   replies_.edit(entry) = reply;
   verified_key_generations_.edit(entry) = context_.keys.get_generation();

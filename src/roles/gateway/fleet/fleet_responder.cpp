@@ -5,6 +5,7 @@
 
 #include "archive/status/status_text.h"
 #include "base/config/text_values.h"
+#include "custody/ledger/custody_policy.h"
 #include "roles/common/command_checks.h"
 
 namespace obt {
@@ -92,8 +93,10 @@ NodeNameFilter FleetResponder::create_filter(const NodeAssignment& assignment,
 
 std::vector<NamedDataSet> FleetResponder::name_data_sets(const DataSetList& data_sets) const {
   std::vector<NamedDataSet> named_data_sets;
-  for (const auto& data_set : data_sets)
-    named_data_sets.push_back({data_set, context_.get_name(data_set->request.orbital_node)});
+  for (const auto& data_set : data_sets) {
+    const NodeId node = data_set->request.orbital_node;
+    named_data_sets.push_back({data_set, context_.get_name(node), context_.policy->is_decommissioned(node)});
+  }
   return named_data_sets;
 }
 
@@ -191,16 +194,18 @@ void FleetResponder::handle_overview_query(const OverviewQuery& request,
     overview->summaries.push_back(storage_.summarize_node());
   }
   std::vector<std::string> node_names;
-  std::uint64_t waiting_count = 0;
+  std::map<TransferState, std::uint64_t> waiting_counts;
   for (const NodeId node : assignment.nodes) {
     node_names.push_back(context_.get_name(node));
-    waiting_count += pulls_.count_waiting_pulls(node, request.stream_prefixes);
+    waiting_counts[context_.policy->is_decommissioned(node) ? TransferState::kFailed
+                                                            : TransferState::kQueued] +=
+        pulls_.count_waiting_pulls(node, request.stream_prefixes);
   }
-  const auto read_digest = [this, overview, node_names, waiting_count,
+  const auto read_digest = [this, overview, node_names, waiting_counts,
                             stream_prefixes = request.stream_prefixes,
                             filter = create_filter(assignment, assignment.is_requester)] {
     overview->transfers = create_transfer_digest(catalog_, node_names, filter, stream_prefixes);
-    overview->transfers.counts.by_state[TransferState::kQueued] += waiting_count;
+    for (const auto& [state, count] : waiting_counts) overview->transfers.counts.by_state[state] += count;
     return std::move(*overview);
   };
   reply_from_worker<OverviewQuery>(context_.loop, WorkLane::kRead, read_digest, send_reply);

@@ -5,6 +5,7 @@
 #include "archive/recovery/messages.h"
 #include "custody/ledger/bundle_receiver.h"
 #include "custody/ledger/custody_policy.h"
+#include "roles/common/pull/deferred_request.h"
 
 namespace obt {
 namespace {
@@ -218,6 +219,9 @@ void PullSource::handle_gateway_contact(NodeId gateway) {
     const TicketBook& book = node.issuer.get_book();
     for (const std::string& stream : book.list_streams())
       std::ranges::copy(book.list_requests(stream), std::inserter(unshared_ids_, unshared_ids_.end()));
+    for (const CustodyEntry* entry : ledger_.list_entries(orbital_node)) {
+      if (entry->manifest && is_deferred_request(*entry->manifest)) unshared_ids_.insert(entry->id);
+    }
   }
   if (!unshared_ids_.empty()) sharing_timer_.arm_after(kSharingDelay);
 }
@@ -269,6 +273,7 @@ void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
   std::erase_if(node.waived_boot_ids, [&](const auto& item) { return item.second != boot_id; });
   node.awaits_report = false;
   replacer_.handle_report(orbital_node);
+  send_awaited_ids(orbital_node);
   // The search is repeated after the history wait, because a silent node may have held outcomes.
   if (follower.is_at_end() && node.issuer.has_history())
     node.loss_detector.check_inbox({boot_id, !history_gate_(orbital_node, boot_id)},
@@ -349,7 +354,7 @@ void PullSource::submit_request(const CustodyEntry& entry) {
     return node.issuer.add_outcome(request, status.state, status.sequence, *status.final_time);
   }
   const TicketBook& book = node.issuer.get_book();
-  if (awaits_ticket(request) && !book.contains(entry.id) &&
+  if (awaits_ticket(request) && !is_deferred_request(request) && !book.contains(entry.id) &&
       request.ticket->boot_id != node.reported_boot_id) {
     node.awaits_report = true;
     report_wait_timer_.arm_after(kReportWaitInterval);
@@ -361,8 +366,9 @@ void PullSource::submit_request(const CustodyEntry& entry) {
     const WallTime now = context_.get_wall_time();
     node.issuer.add_outcome(request, request.outcome.state, request.outcome.sequence,
                             std::min(now, request.outcome.final_time.value_or(now)));
-  } else if (!may_order_requests(entry.orbital_node, request.stream) || book.is_blocked(entry.id) ||
-             node.issuer.has_lost_ticket(entry.id)) {
+  } else if (!is_deferred_request(request) &&
+             (!may_order_requests(entry.orbital_node, request.stream) || book.is_blocked(entry.id) ||
+              node.issuer.has_lost_ticket(entry.id))) {
     shards_.reply_without_ticket(entry);
   }
   apply_decommission(entry);
@@ -494,6 +500,23 @@ std::optional<Reason> PullSource::find_history_wait(NodeId orbital_node, const s
 bool PullSource::may_order_requests(NodeId orbital_node, const std::string& stream) const {
   return is_owner(orbital_node) && !nodes_.at(orbital_node).awaits_report &&
          !find_history_wait(orbital_node, stream);
+}
+
+// The id outlasts the ground request, whose repetition after the node's next contact must succeed.
+void PullSource::handle_awaited_request(const CustodyEntry& entry) {
+  if (is_deferred_request(*entry.manifest) &&
+      get_node(entry.orbital_node).awaited_ids.insert(entry.id).second)
+    send_awaited_ids(entry.orbital_node);
+}
+
+void PullSource::send_awaited_ids(NodeId orbital_node) {
+  std::set<TransferId>& ids = get_node(orbital_node).awaited_ids;
+  std::erase_if(ids, [this](const TransferId& id) {
+    const CustodyEntry* entry = ledger_.find_entry(id);
+    return entry == nullptr || get_deferred_position(*entry->manifest) == 0;
+  });
+  if (!ids.empty() && sources_.is_in_contact(orbital_node))
+    router_.send_message(orbital_node, PullOfferList{.awaited_ids = {ids.begin(), ids.end()}});
 }
 
 void PullSource::handle_ticket(CustodyEntry& entry) {
@@ -647,11 +670,18 @@ void PullSource::handle_stalled_pulls(const MessageOrigin& origin, const Stalled
   if (!answer.last_requests.empty()) router_.send_message(origin.node, answer);
 }
 
+// Only an offer tells that to a node that has the reply for a missing file, which has the same revision.
+bool PullSource::names_unknown_push(const CustodyEntry& entry) const {
+  const Manifest* reply = shards_.find_final_reply(entry.id);
+  return reply != nullptr && reply->outcome.is_unknown_push && entry.manifest->signer == entry.orbital_node;
+}
+
 // A node that has dropped a ticket of a restored store takes no reply with the same revision again.
 bool PullSource::can_remove_obstacle(const CustodyEntry& entry, const StalledPull& pull) const {
   if (pull.obstacle == PullObstacle::kTicket) return find_ticket(entry) && !shards_.is_provisional(entry.id);
   if (pull.obstacle == PullObstacle::kContent)
-    return entry.find_content() != nullptr && !shards_.is_provisional(entry.id);
+    return names_unknown_push(entry) ||
+           (entry.find_content() != nullptr && !shards_.is_provisional(entry.id));
   return pull.obstacle == PullObstacle::kReadableShard &&
          (!shards_.find_read_failure(entry.id) || shards_.find_replacement(entry.id));
 }
@@ -662,6 +692,7 @@ std::optional<PullOffer> PullSource::describe_offer(const CustodyEntry& entry) c
   offer.abandoned_by = statuses_.find_abandoning_token(entry);
   offer.request.signature = {};
   offer.request.encryption.reset();
+  offer.request.outcome.is_unknown_push = names_unknown_push(entry);
   offer.request.ticket = find_ticket(entry).value_or(Ticket{});
   offer.is_last_request =
       nodes_.at(entry.orbital_node).issuer.get_book().find_last_request(offer.request.stream) == entry.id;

@@ -87,13 +87,16 @@ class PullSource final : private TicketListener {
     // By stream: the process for which an operator has ended the history wait. nullopt until the first
     // report.
     std::map<std::string, std::optional<BootId>> waived_boot_ids;
-    bool awaits_report = false;  // A request comes from another process, which may have lost a disk.
+    bool awaits_report = false;        // A request comes from another process, which may have lost a disk.
+    std::set<TransferId> awaited_ids;  // See PullOfferList.
   };
 
   bool may_order_requests(NodeId orbital_node, const std::string& stream) const override;
   bool is_owner(NodeId orbital_node) const override {
     return peers_.select_gateway(orbital_node) == context_.self;
   }
+  void handle_awaited_request(const CustodyEntry& entry) override;
+  void send_awaited_ids(NodeId orbital_node);
   void handle_ticket(CustodyEntry& entry) override;
   void handle_outcome(const PullOutcome& outcome, const std::string& idempotency_key) override;
   void handle_refusal(const TransferStatus& refusal) override;
@@ -117,6 +120,7 @@ class PullSource final : private TicketListener {
   void notify_stations(const CustodyEntry& entry);
   void update_offer(const CustodyEntry& entry);
   void confirm_offers(NodeId orbital_node, const PullOfferList& list);
+  bool names_unknown_push(const CustodyEntry& entry) const;
   bool can_remove_obstacle(const CustodyEntry& entry, const StalledPull& pull) const;
   std::optional<PullOffer> describe_offer(const CustodyEntry& entry) const;
   std::optional<Reason> find_history_wait(NodeId orbital_node, const std::string& stream) const;

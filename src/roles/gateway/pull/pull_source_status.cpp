@@ -1,5 +1,6 @@
 // Explains pending pulls to operators on the ground.
 #include "custody/ledger/custody_policy.h"
+#include "roles/common/pull/deferred_request.h"
 #include "roles/gateway/pull/pull_source.h"
 
 namespace obt {
@@ -46,7 +47,12 @@ void PullSource::describe_pull(const CustodyEntry& entry, TransferStatus& status
     status.reason = {ReasonCode::kWaitingForReply, "the archive is compressing it"};
   } else if (status.blocking_predecessor && status.state == TransferState::kQueued &&
              shards_.find_failure(*ledger_.find_entry(*status.blocking_predecessor))) {
-    status.reason = explain_blocking(*status.blocking_predecessor);
+    const CustodyEntry& predecessor = *ledger_.find_entry(*status.blocking_predecessor);
+    status.reason = explain_blocking(predecessor.id);
+    if (is_shard_of_prefix(*predecessor.manifest, *entry.manifest)) {
+      status.state = TransferState::kFailed;
+      status.reason = *shards_.find_failure(predecessor);
+    }
   }
 }
 

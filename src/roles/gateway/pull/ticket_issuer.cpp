@@ -4,6 +4,7 @@
 
 #include "base/config/removed_node.h"
 #include "custody/ledger/bundle_receiver.h"
+#include "roles/common/pull/deferred_request.h"
 #include "roles/gateway/pull/key_recovery.h"
 #include "roles/gateway/pull/lookup_markers.h"
 
@@ -143,7 +144,9 @@ void TicketIssuer::add_request(const CustodyEntry& entry) {
   const Manifest& request = *entry.manifest;
   expected_ids_.erase(entry.id);
   if (book_.find_ticket(entry.id) || overtaken_ids_.contains(entry.id)) return;
-  if (awaits_ticket(request)) {
+  if (is_deferred_request(request)) {
+    if (!is_released_prefix(request)) expected_ids_.insert(entry.id);
+  } else if (awaits_ticket(request)) {
     lost_tickets_.erase(entry.id);
     if (!book_.contains(entry.id))
       book_.add_request(entry.id, request.stream, request.ticket->previous_request);
@@ -200,6 +203,7 @@ void TicketIssuer::renumber_stream(const TransferId& id, std::uint64_t last_numb
 
 // Pulls with lost tickets are not in book_. The numbers that their node has signed order them.
 std::vector<TransferId> TicketIssuer::list_predecessors(const CustodyEntry& entry) const {
+  if (is_deferred_request(*entry.manifest)) return list_deferred_predecessors(*entry.manifest);
   const auto get_position = [this](const TransferId& id) {
     const Manifest& request = *ledger_.find_entry(id)->manifest;
     return has_had_turn(request) ? request.ticket->number : get_original_number(id);
@@ -214,6 +218,33 @@ std::vector<TransferId> TicketIssuer::list_predecessors(const CustodyEntry& entr
   std::vector<TransferId> ids = book_.list_predecessors(entry.id);
   std::ranges::copy(candidates, std::back_inserter(ids));
   if (!candidates.empty()) std::ranges::stable_sort(ids, {}, get_position);
+  return ids;
+}
+
+// A prefix has the position of its first open shard. Without one, it follows all pulls of its stream.
+std::vector<TransferId> TicketIssuer::list_deferred_predecessors(const Manifest& request) const {
+  std::vector<TransferId> ids;
+  const CustodyEntry* first_shard = nullptr;
+  for (const CustodyEntry* other : ledger_.list_entries(orbital_node_)) {
+    if (!other->manifest || other->direction != Direction::kPull || other->manifest->stream != request.stream)
+      continue;
+    const std::uint64_t position = get_deferred_position(*other->manifest);
+    if (position > 0 && position < get_deferred_position(request)) ids.push_back(other->id);
+    if (is_shard_of_prefix(*other->manifest, request) &&
+        (first_shard == nullptr || other->id < first_shard->id))
+      first_shard = other;
+  }
+  if (first_shard != nullptr) {
+    ids = list_predecessors(*first_shard);
+    std::erase_if(ids, [&](const TransferId& id) {
+      return is_shard_of_prefix(*ledger_.find_entry(id)->manifest, request);
+    });
+  } else if (!is_released_prefix(request)) {
+    std::ranges::copy(book_.list_tickets(request.stream), std::back_inserter(ids));
+    // A request that follows this one shows that its node has released it meanwhile.
+    std::ranges::copy_if(book_.list_requests(request.stream), std::back_inserter(ids),
+                         [this](const TransferId& id) { return !book_.is_blocked(id); });
+  }
   return ids;
 }
 
@@ -254,7 +285,11 @@ std::optional<PullRecord> TicketIssuer::propose_record() {
       propose_requests(record);
       std::ranges::move(ground_requests_.propose_tickets(
                             kBatchSize, has_history(),
-                            [&](const std::string& stream) { return find_unticketed_pull(stream, record); },
+                            [&](const std::string& stream) {
+                              const std::optional<TransferId> id = find_unticketed_pull(stream, record);
+                              if (id) listener_.handle_awaited_request(*ledger_.find_entry(*id));
+                              return id;
+                            },
                             data_set_proposal_.requests),
                         std::back_inserter(record.tickets));
     }
@@ -325,6 +360,10 @@ void TicketIssuer::propose_outcomes(PullRecord& record) const {
     if (const CustodyEntry* entry = ledger_.find_entry(id);
         entry != nullptr && entry->manifest && !request.content)
       request.content = describe_ticket(id).content;
+    // The outcome of a finished pull is logged again, because the store has lost it.
+    if (const auto status = request.content ? std::nullopt : catalog_.find_status(id);
+        status && is_final(status->state))
+      request.content = status->content;
   }
 }
 
@@ -400,6 +439,8 @@ void TicketIssuer::propose_refusals(PullRecord& record) const {
       continue;
     if (has_lost_ticket(id)) {
       refuse_pull(id, "the store has lost its ticket, and the node has lost it with its disk");
+    } else if (is_deferred_request(*ledger_.find_entry(id)->manifest)) {
+      refuse_pull(id, "the node lost it with its disk, and only the pulls that have a ticket continue");
     } else if (book_.is_blocked(id)) {
       refuse_pull(id, "the node lost it with its disk, and it does not follow its stream's last request");
     }

@@ -29,6 +29,7 @@ class TicketListener {
   // Whether this gateway may now decide which of the node's own requests comes next.
   virtual bool may_order_requests(NodeId orbital_node, const std::string& stream) const = 0;
   virtual bool is_owner(NodeId orbital_node) const = 0;
+  virtual void handle_awaited_request(const CustodyEntry& entry) = 0;  // A ground request must follow it.
   virtual void handle_ticket(CustodyEntry& entry) = 0;
   // idempotency_key is only needed for a pull whose ticket was not applied.
   virtual void handle_outcome(const PullOutcome& outcome, const std::string& idempotency_key) = 0;
@@ -95,6 +96,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
   void handle_store_error(const Error& error, const std::optional<PullRecord>& uncertain_record) override;
 
   IssuedTicket describe_ticket(const TransferId& id, std::uint64_t number = 0) const;
+  std::vector<TransferId> list_deferred_predecessors(const Manifest& request) const;
   void mark_passed_tickets(const std::string& stream, std::uint64_t last_number);
   std::uint64_t get_epoch_offset() const;  // Every ticket of this epoch has a higher number.
   // The pull's ticket number before any renumbering that this process has seen, or UINT64_MAX.

@@ -10,6 +10,12 @@ namespace {
 TransferStatus describe_named_pull(const NamedDataSet& named, std::uint64_t index, const ShardList& list) {
   TransferStatus status = describe_waiting_pull(*named.data_set, index, list.shards.at(index));
   status.node_name = named.node_name;
+  if (!named.is_node_decommissioned) return status;
+  status.state = TransferState::kFailed;
+  status.reason = {
+      ReasonCode::kNodeDecommissioned,
+      fmt::format("{} is decommissioned; the pull resumes if it is heard again, or run: obt abandon {}",
+                  named.node_name, to_string(status.id))};
   return status;
 }
 
@@ -33,7 +39,7 @@ bool may_match_query(const NamedDataSet& data_set, CatalogQuery query) {
   query.search.reset();
   TransferStatus status = describe_manifest(data_set.data_set->request);
   status.node_name = data_set.node_name;
-  status.state = TransferState::kQueued;
+  status.state = data_set.is_node_decommissioned ? TransferState::kFailed : TransferState::kQueued;
   return matches_query(status, query);
 }
 

@@ -8,6 +8,7 @@ namespace obt {
 struct NamedDataSet {
   std::shared_ptr<const DataSet> data_set;
   std::string node_name;
+  bool is_node_decommissioned = false;
 };
 
 bool may_match_query(const NamedDataSet& data_set, CatalogQuery query);  // Whatever its shards are.

@@ -1,7 +1,10 @@
 #include "roles/orbital/pull/deferred_pulls.h"
 
+#include <ranges>
+
 #include "base/core/rounding.h"
 #include "custody/ledger/bundle_receiver.h"
+#include "roles/common/pull/deferred_request.h"
 
 namespace obt {
 namespace {
@@ -31,24 +34,44 @@ struct DeferredNames {
   OBT_FIELDS(names)
 };
 
-// The pulls of a prefix have ascending ids, which end with last_id.
-TransferId derive_shard_pull_id(TransferId last_id, std::uint64_t later_pull_count) {
-  last_id.nonce -= later_pull_count;
-  return last_id;
-}
-
 }  // namespace
 
+// The ids ascend to the request's. If the request is from release 0.5.0, the last shard has the lowest.
+TransferId DeferredPulls::Request::get_shard_id(std::uint64_t index) const {
+  const std::uint64_t distance = shard_count - (has_own_id ? index : (index + 1) % shard_count);
+  return {manifest.id.creation_ms, manifest.id.nonce - distance};
+}
+
+std::optional<std::uint64_t> DeferredPulls::Request::find_shard_index(const TransferId& id) const {
+  const std::uint64_t distance = manifest.id.nonce - id.nonce;
+  if (id.creation_ms != manifest.id.creation_ms || distance == 0 || distance > shard_count)
+    return std::nullopt;
+  const std::uint64_t index = (2 * shard_count - distance - (has_own_id ? 0 : 1)) % shard_count;
+  return index < next_index ? std::optional(index) : std::nullopt;
+}
+
+void DeferredPulls::Request::count_outcome(const TransferStatus& shard) {
+  if (shard.state == TransferState::kAbandoned) ++abandoned_count;
+  if (shard.state == TransferState::kRefused && refused_count++ == 0)
+    first_refusal = {shard.reason.code, fmt::format("{}: {}", shard.name, shard.reason.text)};
+}
+
 DeferredPulls::DeferredPulls(NodeContext& context, Ledger& ledger, Catalog& catalog,
-                             StatusPublisher& statuses, TransferRegistry& registry, Inbox& inbox,
-                             ShardLister& lister)
+                             StatusPublisher& statuses, TransferSchedule& schedule,
+                             TransferRegistry& registry, Inbox& inbox, ShardLister& lister)
     : context_(context),
       ledger_(ledger),
       catalog_(catalog),
       statuses_(statuses),
+      schedule_(schedule),
       registry_(registry),
       inbox_(inbox),
       lister_(lister) {
+  inbox_.get_queue().pull_observers.add_observer(std::bind_front(&DeferredPulls::handle_pull_change, this));
+  schedule_.booking_observers.add_observer([this](const CustodyEntry& entry) {
+    if (contains(entry.id))
+      context_.loop.schedule_callback(context_.get_time(), [this, id = entry.id] { handle_booking(id); });
+  });
   restore_requests();
 }
 
@@ -58,20 +81,48 @@ void DeferredPulls::restore_requests() {
     const auto key = decode_value<DeferredRecordKey>(encoded_key);
     records[key.id][key.record_index].assign(value.begin(), value.end());
   });
+  std::vector<Request*> requests;
   for (auto& [id, values] : records) {
     const auto first_value = values.extract(0);
     if (!first_value) continue;
-    Request request{decode_stored_value<StoredRequest>(first_value.mapped())};
+    Request& request = requests_[id] = {decode_stored_value<StoredRequest>(first_value.mapped())};
     for (const auto& [record_index, value] : values)
       std::ranges::move(decode_stored_value<DeferredNames>(value).names, std::back_inserter(request.names));
-    streams_[request.manifest.stream].push_back(std::move(request));
+    requests.push_back(&request);
   }
-  for (auto& [stream, requests] : streams_) {
-    requests.sort([](const Request& left, const Request& right) {
-      return left.submission_index < right.submission_index;
-    });
-    for (const Request& request : requests) publish_status(request);
-    advance_timer_.arm_after(0s);
+  std::ranges::sort(requests, {}, &Request::submission_index);
+  for (Request* request : requests) {
+    const CustodyEntry* entry = ledger_.find_entry(request->manifest.id);
+    // A damaged sector has taken the record's removal.
+    if (catalog_.has_final_status(request->manifest.id) ||
+        (entry != nullptr && !is_deferred_request(*entry->manifest))) {
+      remove_request(request->manifest.id);
+      continue;
+    }
+    restore_shards(*request, /*are_outcomes_counted=*/entry != nullptr);
+    if (entry == nullptr) {  // Release 0.5.0 had only the record.
+      request->has_own_id |= request->next_index == 0;
+      register_request(*request);
+    } else if (!is_released_prefix(*entry->manifest)) {
+      streams_[request->manifest.stream].push_back(request);
+    }
+  }
+  for (CustodyEntry* entry : ledger_.list_entries(context_.self)) {
+    if (is_deferred_request(*entry->manifest) && !entry->is_closed() && !contains(entry->id))
+      refuse_request(*entry, {ReasonCode::kDataLost, "this node's disk has lost the request; pull it again"});
+  }
+  if (!requests_.empty()) advance_timer_.arm_after(0s);
+}
+
+void DeferredPulls::restore_shards(Request& request, bool are_outcomes_counted) {
+  if (!are_outcomes_counted) request.abandoned_count = request.refused_count = 0;
+  for (std::uint64_t index = 0; index < request.next_index; ++index) {
+    const TransferId id = request.get_shard_id(index);
+    if (const CustodyEntry* pull = ledger_.find_entry(id); pull != nullptr && !pull->is_closed()) {
+      request.open_indices.insert(index);
+    } else if (const auto status = are_outcomes_counted ? std::nullopt : catalog_.read_status(id)) {
+      request.count_outcome(*status);
+    }
   }
 }
 
@@ -80,59 +131,98 @@ bool DeferredPulls::must_defer(const Submission& submission) const {
 }
 
 void DeferredPulls::submit_request(const Submission& submission, const StatusCallback& callback) {
-  Request request{
-      {.idempotency_key = submission.idempotency_key, .is_prefix = submission.name.ends_with('/')}};
+  Request request{{.idempotency_key = submission.idempotency_key,
+                   .is_prefix = submission.name.ends_with('/'),
+                   .has_own_id = true}};
   request.manifest = request.is_prefix
                          ? registry_.create_prefix_manifest(submission, kMaximumPrefixShardCount)
                          : registry_.create_manifest(Direction::kPull, submission);
   if (statuses_.reply_if_repeated(submission, callback)) return;
   const TransferId id = request.manifest.id;
   if (streams_.contains(submission.stream)) {
-    const std::list<Request>& requests = streams_.at(submission.stream);
+    const std::list<Request*>& requests = streams_.at(submission.stream);
     if (requests.size() >= kMaximumDeferredRequestCount) {
       throw Error(ErrorCode::kUnavailable, "stream {} has reached the limit of {} requests behind {}",
-                  submission.stream, kMaximumDeferredRequestCount, requests.front().manifest.name);
+                  submission.stream, kMaximumDeferredRequestCount, requests.front()->manifest.name);
     }
-    if (submission.deadline && submission.if_infeasible == InfeasiblePolicy::kRefuse) {
-      const Reason obstacle{.text = "waiting for " + requests.back().manifest.name};
-      registry_.record_refusal(
-          request.manifest,
-          {ReasonCode::kDeadlineInfeasible, explain_blocked_deadline(request.manifest, obstacle)},
-          DeadlineStatus::kInfeasible);
-      return statuses_.reply_when_durable(id, callback);
-    }
-    request.submission_index = requests.back().submission_index + 1;
+    request.submission_index = requests.back()->submission_index + 1;
   }
-  if (request.is_prefix) request.listing = lister_.begin_listing(submission.name);
-  save_request(streams_[submission.stream].emplace_back(std::move(request)));
-  advance_timer_.arm_after(kReleaseInterval);
+  if (const std::optional<Reason> reason =
+          inbox_.find_deadline_refusal(request.manifest, /*payload_bytes=*/1)) {
+    registry_.record_refusal(request.manifest, *reason, DeadlineStatus::kInfeasible);
+  } else {
+    if (request.is_prefix) request.listing = lister_.begin_listing(submission.name);
+    register_request(requests_[id] = std::move(request));
+    advance_timer_.arm_after(kReleaseInterval);
+  }
   statuses_.reply_when_durable(id, callback);
 }
 
-const DeferredPulls::Request* DeferredPulls::find_request(const TransferId& id) const {
-  for (const auto& [stream, requests] : streams_) {
-    const auto request =
-        std::ranges::find(requests, id, [](const Request& other) { return other.manifest.id; });
-    if (request != requests.end()) return &*request;
+void DeferredPulls::register_request(Request& request) {
+  streams_[request.manifest.stream].push_back(&request);
+  save_request(request);
+  Manifest manifest = request.manifest;
+  manifest.ticket = create_deferred_ticket(manifest.id, request.submission_index + 1, context_.boot_id);
+  registry_.register_transfer(std::move(manifest), request.idempotency_key);
+}
+
+std::vector<CustodyEntry*> DeferredPulls::list_open_shards(const Request& request) const {
+  std::vector<CustodyEntry*> pulls;
+  pulls.reserve(request.open_indices.size());
+  for (const std::uint64_t index : request.open_indices)
+    pulls.push_back(ledger_.find_entry(request.get_shard_id(index)));
+  return pulls;
+}
+
+// The counts share a commit with the shard's outcome.
+void DeferredPulls::handle_pull_change(const CustodyEntry& pull) {
+  const auto next = requests_.upper_bound(pull.id);
+  if (next == requests_.end()) return;
+  Request& request = next->second;
+  const std::optional<std::uint64_t> index = request.find_shard_index(pull.id);
+  if (!index || !catalog_.has_final_status(pull.id) || request.open_indices.erase(*index) == 0) return;
+  if (const TransferStatus status = *catalog_.find_status(pull.id); status.state != TransferState::kVisible) {
+    request.count_outcome(status);
+    save_request(request);
   }
-  return nullptr;
+  if (request.open_indices.empty()) advance_timer_.arm_after(0s);
+}
+
+// As in Inbox. The shards that are pulls already have their own admission.
+void DeferredPulls::handle_booking(const TransferId& id) {
+  if (!contains(id) || requests_.at(id).next_index > 0 ||
+      schedule_.get_booking(id).deadline_status == DeadlineStatus::kNone)
+    return;
+  CustodyEntry& entry = *ledger_.find_entry(id);
+  if (const std::optional<Reason> reason = inbox_.find_deadline_refusal(*entry.manifest, /*payload_bytes=*/1))
+    refuse_request(entry, *reason);
 }
 
 void DeferredPulls::advance_requests() {
   std::vector<Request*> first_requests;
   first_requests.reserve(streams_.size());
-  for (auto& [stream, requests] : streams_) first_requests.push_back(&requests.front());
-  for (Request* request : first_requests) {
-    if (const std::optional<Reason> refusal = adopt_listing(*request)) {
-      registry_.record_refusal(request->manifest, *refusal, DeadlineStatus::kNone);
-    } else if (!release_pulls(*request)) {
-      publish_status(*request);
-      continue;
-    }
-    remove_request(*request);
-    advance_timer_.arm_after(kReleaseInterval);
+  for (const auto& [stream, requests] : streams_) first_requests.push_back(requests.front());
+  for (Request* request : first_requests) advance_first_request(*request);
+  for (auto next = requests_.begin(); next != requests_.end();) finish_if_complete((next++)->second);
+  for (auto& [id, request] : requests_) {
+    if (!request.is_prefix) continue;
+    TransferStatus status{.id = id};
+    describe_request(status);
+    if (std::exchange(request.described_status, status) != status) statuses_.schedule_update(id);
   }
-  if (!streams_.empty()) advance_timer_.arm_after(kDeferredCheckInterval);
+  if (!requests_.empty()) advance_timer_.arm_after(kDeferredCheckInterval);
+}
+
+void DeferredPulls::advance_first_request(Request& request) {
+  CustodyEntry& entry = get_entry(request);
+  if (!request.is_prefix) {
+    remove_request(entry.id);
+    inbox_.adopt_deferred_request(entry);
+  } else if (const std::optional<Reason> refusal = adopt_listing(request)) {
+    refuse_request(entry, *refusal);
+  } else {
+    release_shards(request);
+  }
 }
 
 std::optional<Reason> DeferredPulls::adopt_listing(Request& request) {
@@ -140,7 +230,7 @@ std::optional<Reason> DeferredPulls::adopt_listing(Request& request) {
   if (request.names.size() != request.shard_count)
     return Reason{ReasonCode::kDataLost,
                   "this node's disk has lost the list of shards; pull the prefix again"};
-  if (!request.is_prefix || request.shard_count > 0) return std::nullopt;
+  if (request.shard_count > 0) return std::nullopt;
   if (!request.listing) request.listing = lister_.begin_listing(prefix);
   if (!request.listing->is_complete) return std::nullopt;
   const auto listing = std::exchange(request.listing, nullptr);
@@ -176,101 +266,198 @@ std::optional<Reason> DeferredPulls::adopt_listing(Request& request) {
   return std::nullopt;
 }
 
-// The pulls and the new next_index share a commit.
-bool DeferredPulls::release_pulls(Request& request) {
-  if (ledger_.get_entries().size() + kReleasesPerCallback > kMaximumEntryCount) return false;
-  if (!request.is_prefix) {
-    inbox_.add_request(request.manifest, request.idempotency_key);
-    return true;
-  }
-  if (request.shard_count == 0) return false;
-  if (request.skips_to_last_shard) request.next_index = request.shard_count - 1;
-  const std::uint64_t count =
-      std::min({kReleasesPerCallback, request.shard_count - request.next_index,
-                subtract_saturating(request.open_pull_limit,
-                                    inbox_.get_queue().count_pulls(request.manifest.stream))});
-  if (count == 0) return false;
-  for (const std::uint64_t end = request.next_index + count; request.next_index < end; ++request.next_index) {
-    const std::uint64_t later_pull_count = request.shard_count - 1 - request.next_index;
-    Manifest pull = request.manifest;
-    pull.id = derive_shard_pull_id(pull.id, later_pull_count);
-    pull.name.replace(pull.prefix_bytes, std::string::npos, request.names[request.next_index]);
-    inbox_.add_request(pull, later_pull_count == 0 ? request.idempotency_key : "");
-    statuses_.reply_when_durable(pull.id, [](const TransferStatus&) {});  // Lists it at once.
-  }
-  if (request.next_index == request.shard_count) return true;
-  save_request(request);
-  advance_timer_.arm_after(kReleaseInterval);
-  return false;
+// To admit the deadline of a later request, the schedule needs the sizes of all shards before it. A ground
+// request needs their tickets.
+std::uint64_t DeferredPulls::get_open_pull_limit(const Request& request) const {
+  const bool is_due = std::ranges::any_of(streams_.at(request.manifest.stream), [](const Request* other) {
+    return other->manifest.deadline || other->is_awaited;
+  });
+  return std::max<std::uint64_t>(request.open_pull_limit, is_due ? kMaximumEntryCount / 2 : 0);
 }
 
-void DeferredPulls::abandon_request(const Abandonment& abandonment) {
-  Request& request = get_request(abandonment.id);
-  const std::uint64_t shard_count = request.shard_count;
-  const std::uint64_t released_count = request.next_index;
-  close_request(request, abandonment.token_name);
-  for (std::uint64_t index = released_count; index-- > 0;) {
-    if (CustodyEntry* pull =
-            ledger_.find_entry(derive_shard_pull_id(abandonment.id, shard_count - 1 - index)))
-      inbox_.abandon_open_pull(*pull, abandonment.token_name);
+// The pulls and the new next_index share a commit.
+void DeferredPulls::release_shards(Request& request) {
+  if (request.shard_count == 0) return;
+  if (request.next_index == request.shard_count) {
+    // Until the last shard has its ticket, only this request keeps a ground request from overtaking it.
+    if (request.open_indices.empty() ||
+        has_had_turn(*ledger_.find_entry(request.get_shard_id(*request.open_indices.rbegin()))->manifest))
+      end_releases(request);
+    return;
   }
+  if (ledger_.get_entries().size() + kReleasesPerCallback > kMaximumEntryCount) return;
+  const std::uint64_t count =
+      std::min({kReleasesPerCallback, request.shard_count - request.next_index,
+                subtract_saturating(get_open_pull_limit(request),
+                                    inbox_.get_queue().count_pulls(request.manifest.stream))});
+  if (count == 0) return;
+  const auto list_status = [this](const TransferId& id) {
+    statuses_.reply_when_durable(id, [](const TransferStatus&) {});
+  };
+  for (const std::uint64_t end = request.next_index + count; request.next_index < end;) {
+    const std::uint64_t index = request.next_index++;
+    Manifest pull = request.manifest;
+    pull.id = request.get_shard_id(index);
+    pull.name.replace(pull.prefix_bytes, std::string::npos, request.names[index]);
+    pull.priority = get_entry(request).manifest->priority;
+    // A restored disk may have got the pull as an offer, and finished it.
+    if (const CustodyEntry* known = ledger_.find_entry(pull.id);
+        catalog_.has_final_status(pull.id) || (known != nullptr && known->is_closed())) {
+      if (const auto status = catalog_.find_status(pull.id)) request.count_outcome(*status);
+      continue;
+    }
+    request.open_indices.insert(index);
+    inbox_.add_request(pull, /*idempotency_key=*/"");
+    list_status(pull.id);
+  }
+  save_request(request);
+  list_status(request.manifest.id);
+  advance_timer_.arm_after(kReleaseInterval);
+}
+
+void DeferredPulls::dequeue_request(const Request& request) {
+  const auto stream = streams_.find(request.manifest.stream);
+  if (stream == streams_.end() || std::erase(stream->second, &request) == 0) return;
+  if (stream->second.empty()) streams_.erase(stream);
+  advance_timer_.arm_after(kReleaseInterval);
+}
+
+// The stream's later requests, also those from the ground, no longer wait for this one.
+void DeferredPulls::end_releases(Request& request) {
+  dequeue_request(request);
+  CustodyEntry& entry = get_entry(request);
+  registry_.revise_manifest(entry, [](Manifest& manifest) { manifest.ticket->previous_number = 0; });
+  schedule_.add_entry(entry);
+}
+
+void DeferredPulls::finish_if_complete(Request& request) {
+  CustodyEntry& entry = get_entry(request);
+  if (!is_released_prefix(*entry.manifest) || !request.open_indices.empty()) return;
+  const bool is_abandoned =
+      request.abandoned_count > 0 || request.shard_count == 0 || request.next_index < request.shard_count;
+  if (!is_abandoned && request.refused_count > 0) {
+    return refuse_request(entry,
+                          {request.first_refusal.code,
+                           fmt::format("{} of its {} shards were refused, first {}", request.refused_count,
+                                       request.shard_count, request.first_refusal.text)});
+  }
+  statuses_.finalize_status(describe_manifest(*entry.manifest),
+                            is_abandoned ? TransferState::kAbandoned : TransferState::kVisible,
+                            /*sequence=*/0, context_.get_wall_time());
+  close_request(entry);
+}
+
+void DeferredPulls::refuse_request(CustodyEntry& entry, const Reason& reason) {
+  TransferStatus status = describe_manifest(*entry.manifest);
+  status.state = TransferState::kRefused;
+  status.reason = reason;
+  if (reason.code == ReasonCode::kDeadlineInfeasible) status.deadline_status = DeadlineStatus::kInfeasible;
+  if (const auto request = requests_.find(entry.id); request != requests_.end()) {
+    const Request& prefix = request->second;
+    status.has_visible_shards = is_released_prefix(*entry.manifest) && prefix.open_indices.empty() &&
+                                prefix.next_index > prefix.refused_count;
+  }
+  statuses_.publish_refusal(std::move(status));
+  close_request(entry);
+}
+
+void DeferredPulls::close_request(CustodyEntry& entry) {
+  if (contains(entry.id)) remove_request(entry.id);
+  inbox_.record_outcome(entry, catalog_.find_status(entry.id)->state, /*sequence=*/0);
+}
+
+// It stays open until its shards are final, because their publication may win.
+void DeferredPulls::abandon_request(const Abandonment& abandonment) {
+  Request& request = requests_.at(abandonment.id);
+  CustodyEntry& entry = get_entry(request);
+  registry_.record_abandoning_token(entry, abandonment.token_name);
+  if (!is_released_prefix(*entry.manifest)) end_releases(request);
+  const std::vector<CustodyEntry*> pulls = list_open_shards(request);
+  for (CustodyEntry* pull : std::views::reverse(pulls))
+    inbox_.abandon_open_pull(*pull, abandonment.token_name);
+  finish_if_complete(request);
 }
 
 void DeferredPulls::abandon_predecessors(const Abandonment& abandonment) {
-  Request& request = get_request(abandonment.id);
-  std::list<Request>& requests = streams_.at(request.manifest.stream);
-  while (&requests.front() != &request) close_request(requests.front(), abandonment.token_name);
-  request.skips_to_last_shard = true;
-  save_request(request);
+  const Request& request = requests_.at(abandonment.id);
+  const std::string& stream = request.manifest.stream;
+  if (!request.open_indices.empty())
+    return inbox_.abandon_predecessors(*list_open_shards(request).front(), abandonment.token_name);
+  if (is_released_prefix(*get_entry(request).manifest)) return;
+  while (streams_.at(stream).front() != &request)
+    abandon_request({streams_.at(stream).front()->manifest.id, abandonment.token_name});
   std::vector<CustodyEntry*> pulls;
-  for (CustodyEntry* pull = inbox_.get_queue().find_last_pull(request.manifest.stream); pull != nullptr;
+  for (CustodyEntry* pull = inbox_.get_queue().find_last_pull(stream); pull != nullptr;
        pull = inbox_.get_queue().find_predecessor(*pull))
     pulls.push_back(pull);
   for (CustodyEntry* pull : pulls) inbox_.abandon_open_pull(*pull, abandonment.token_name);
 }
 
-void DeferredPulls::set_priority(const TransferId& id, std::int32_t priority) {
-  Request& request = get_request(id);
-  request.manifest.priority = priority;
-  save_request(request);
+// A lower priority needs a whole schedule, so all pulls have it before the first is booked again.
+void DeferredPulls::apply_priority(const TransferId& id) {
+  const std::int32_t priority = ledger_.find_entry(id)->manifest->priority;
+  const std::vector<CustodyEntry*> pulls = list_open_shards(requests_.at(id));
+  for (CustodyEntry* pull : pulls)
+    registry_.revise_manifest(*pull, [&](Manifest& manifest) { manifest.priority = priority; });
+  for (const CustodyEntry* pull : pulls) schedule_.add_entry(*pull);
 }
 
-void DeferredPulls::close_request(Request& request, const std::string& token_name) {
-  request.manifest.outcome.abandoned_by = token_name;
-  statuses_.finalize_status(describe_manifest(request.manifest), TransferState::kAbandoned, /*sequence=*/0,
-                            context_.get_wall_time());
-  remove_request(request);
+void DeferredPulls::expedite_stream(const TransferId& id) {
+  if (const auto stream = contains(id) ? streams_.find(requests_.at(id).manifest.stream) : streams_.end();
+      stream != streams_.end())
+    stream->second.back()->is_awaited = true;
 }
 
-void DeferredPulls::publish_status(const Request& request) {
-  TransferStatus status = describe_manifest(request.manifest);
-  status.idempotency_key = request.idempotency_key;
-  status.reason = {ReasonCode::kWaitingForPredecessor, "waiting for an earlier prefix of its stream"};
-  if (request.shard_count > 0) {
-    status.reason.text = fmt::format("{} of its {} shards wait for their turn",
-                                     request.shard_count - request.next_index, request.shard_count);
-  } else if (request.listing && !request.listing->is_complete) {
+void DeferredPulls::adopt_outcome(const FinalNotice& notice) {
+  if (notice.state == TransferState::kAbandoned) return abandon_request({notice.id, notice.abandoned_by});
+  refuse_request(*ledger_.find_entry(notice.id), explain_lost_outcome(notice.state));
+}
+
+// A prefix has the obstacle of its first open shard, and the ETA of its last.
+void DeferredPulls::describe_request(TransferStatus& status) const {
+  const Request& request = requests_.at(status.id);
+  const bool is_released =
+      request.next_index == request.shard_count || is_released_prefix(*get_entry(request).manifest);
+  if (request.listing) {
     status.reason = request.listing->wait_reason;
+  } else if (request.shard_count == 0) {
+    status.reason = {ReasonCode::kWaitingForPredecessor, "waiting for an earlier prefix of its stream"};
+  } else if (!is_released) {
+    status.reason = {ReasonCode::kWaitingForPredecessor,
+                     fmt::format("{} of its {} shards wait for their turn",
+                                 request.shard_count - request.next_index, request.shard_count)};
+  } else {
+    status.reason = {ReasonCode::kRecordingOutcome, "all of its shards are final"};
   }
-  update_lateness(status, context_.get_wall_time());
-  catalog_.set_status(std::move(status));
+  if (request.open_indices.empty()) return;
+  const auto describe_shard = [&](std::uint64_t index) {
+    return statuses_.describe_entry(*ledger_.find_entry(request.get_shard_id(index)));
+  };
+  const TransferStatus first = describe_shard(*request.open_indices.begin());
+  status.blocking_predecessor = first.id;
+  if (is_released || first.state == TransferState::kFailed) {
+    status.state = first.state;
+    status.reason = {first.reason.code, fmt::format("{}: {}", first.name, first.reason.text)};
+  }
+  if (!is_released) return;
+  const TransferStatus last = describe_shard(*request.open_indices.rbegin());
+  status.eta = last.eta;
+  status.deadline_status = last.deadline_status;
 }
 
 void DeferredPulls::save_request(const Request& request) {
   context_.store.put_record(RecordTable::kDeferredPull, encode_value(DeferredRecordKey{request.manifest.id}),
                             encode_stored_value<StoredRequest>(request));
-  publish_status(request);
   ledger_.commit_changes([] {});
 }
 
-void DeferredPulls::remove_request(const Request& request) {
-  const TransferId id = request.manifest.id;
+void DeferredPulls::remove_request(TransferId id) {
+  const Request& request = requests_.at(id);
   for (std::uint64_t index = 0; index <= divide_rounding_up(request.shard_count, kNamesPerRecord); ++index)
     context_.store.erase_record(RecordTable::kDeferredPull, encode_value(DeferredRecordKey{id, index}));
   ledger_.commit_changes([] {});
-  const auto stream = streams_.find(request.manifest.stream);
-  stream->second.remove_if([&](const Request& other) { return other.manifest.id == id; });
-  if (stream->second.empty()) streams_.erase(stream);
+  dequeue_request(request);
+  requests_.erase(id);
 }
 
 }  // namespace obt

@@ -3,12 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "format/manifest/restore_path.h"
+#include "roles/common/pull/deferred_request.h"
 
 namespace obt {
 namespace {
 
 bool is_open_pull(const CustodyEntry& entry) {
-  return entry.direction == Direction::kPull && !entry.is_closed();
+  return entry.direction == Direction::kPull && !entry.is_closed() && !is_deferred_request(*entry.manifest);
 }
 
 }  // namespace
@@ -69,11 +70,23 @@ void Inbox::submit_pull(const Submission& submission, const StatusCallback& call
 void Inbox::add_request(Manifest request, const std::string& idempotency_key) {
   // A restored disk releases a deferred pull again, which the gateway may have offered meanwhile.
   if (ledger_.find_entry(request.id) != nullptr || has_outcome(request.id)) return;
+  append_request(request);
+  update_pull(registry_.register_transfer(std::move(request), idempotency_key));
+}
+
+void Inbox::adopt_deferred_request(CustodyEntry& entry) {
+  registry_.move_to_end(entry);
+  registry_.revise_manifest(entry, std::bind_front(&Inbox::append_request, this));
+  ledger_.commit_manifest(entry);
+  schedule_.add_entry(entry);
+  update_pull(entry);
+}
+
+void Inbox::append_request(Manifest& request) {
   bases_.offer_base(request);
   if (queue_.find_first_unordered(request.stream) == nullptr) tickets_.follow_foreign_request(request.stream);
   request.ticket = {.previous_request = tickets_.append_request(request.stream, request.id),
                     .boot_id = boot_id_};
-  update_pull(registry_.register_transfer(std::move(request), idempotency_key));
 }
 
 // Once the publisher knows the pull, the abandonment competes with its publication.
@@ -106,6 +119,7 @@ void Inbox::abandon_predecessors(const CustodyEntry& entry, const std::string& t
 void Inbox::apply_abandonment(CustodyEntry& entry, const std::optional<AbandonedPrefix>& prefix,
                               const std::string& token_name) {
   if (entry.is_closed() || entry.is_abandonment_requested) return;
+  if (prefix) abandon_deferred_predecessors({prefix->successor_id, token_name});
   abandon_open_pull(entry, token_name);
   if (prefix) abandon_prefix(std::string(entry.manifest->stream), *prefix, token_name);
 }
@@ -149,6 +163,7 @@ void Inbox::accept_offer(const PullOffer& offer) {
     if (offer.request.ticket.value_or(Ticket{}).number == 0) return;
     Manifest request = offer.request;
     request.content.reset();
+    request.outcome.is_unknown_push = false;
     request.ticket = {.boot_id = boot_id_};
     if (offer.priority_version != 0) request.priority_version = offer.priority_version;
     ++request.revision;
@@ -364,6 +379,11 @@ void Inbox::close_pull(CustodyEntry& entry, TransferState state, std::uint64_t s
   failures_.erase(entry.id);
   space_.cancel_reservation(entry.id);
   ledger_.release_payload(entry);
+  record_outcome(entry, state, sequence);
+  bases_.close_pull(*entry.manifest);
+}
+
+void Inbox::record_outcome(CustodyEntry& entry, TransferState state, std::uint64_t sequence) {
   const std::optional<TransferStatus> status = catalog_.find_status(entry.id);
   registry_.revise_manifest(entry, [&](Manifest& request) {
     request.outcome.state = state;
@@ -375,7 +395,6 @@ void Inbox::close_pull(CustodyEntry& entry, TransferState state, std::uint64_t s
     request.outcome.refusal_code = to_string(status->reason.code);
     request.outcome.refusal_text = status->reason.text;
   });
-  bases_.close_pull(*entry.manifest);
 }
 
 void Inbox::update_pull(CustodyEntry& entry) {

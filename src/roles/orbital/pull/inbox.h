@@ -21,6 +21,10 @@ class Inbox final : private PublisherClient {
 
   void submit_pull(const Submission& submission, const StatusCallback& callback);
   void add_request(Manifest request, const std::string& idempotency_key);  // It is accepted already.
+  void adopt_deferred_request(CustodyEntry& entry);  // It becomes the last pull of its stream.
+  std::optional<Reason> find_deadline_refusal(const Manifest& request, std::uint64_t payload_bytes);
+  // Closes the manifest of a request whose status is final.
+  void record_outcome(CustodyEntry& entry, TransferState state, std::uint64_t sequence);
   std::optional<std::string> find_store_error(const TransferId& id) const {
     return publisher_->find_error(id);
   }
@@ -53,6 +57,8 @@ class Inbox final : private PublisherClient {
   PullQueue& get_queue() { return queue_; }
   const PullQueue& get_queue() const { return queue_; }
 
+  // The role sets it. If the id is a deferred request, the ground does not know all of its predecessors.
+  std::function<void(const Abandonment&)> abandon_deferred_predecessors;
   // PullReserver sets it. It returns why a newly admitted pull gets no storage.
   std::function<std::optional<Reason>(const CustodyEntry&)> reserve_admitted_pull;
   std::function<void(CustodyEntry&)>
@@ -80,7 +86,7 @@ class Inbox final : private PublisherClient {
   void restore_pulls();
   void handle_manifest_change(CustodyEntry& entry);
   void handle_booking(const TransferId& id);
-  std::optional<Reason> find_deadline_refusal(const Manifest& request, std::uint64_t payload_bytes);
+  void append_request(Manifest& request);  // To its stream.
   void accept_reply(CustodyEntry& entry, const Manifest& reply);
   bool may_admit(const CustodyEntry& entry, bool has_turn) const;
   void advance_stream(const std::string& stream);

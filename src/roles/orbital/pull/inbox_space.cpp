@@ -63,7 +63,8 @@ void InboxSpace::repeat_listing() {
 }
 
 void InboxSpace::add_listed_files(const std::vector<TransferStatus>& pulls) {
-  for (const TransferStatus& status : pulls) add_file(status.path, status.stream, *status.content);
+  for (const TransferStatus& status : pulls)
+    if (!is_delivered_prefix(status)) add_file(status.path, status.stream, *status.content);
   recount_files();
 }
 

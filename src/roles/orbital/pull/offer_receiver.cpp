@@ -28,6 +28,7 @@ void OfferReceiver::schedule_report() { report_timer_.arm_after(kReportInterval)
 
 void OfferReceiver::handle_offers(const MessageOrigin& origin, const PullOfferList& list) {
   if (!context_.is_gateway(origin.node)) return;
+  for (const TransferId& id : list.awaited_ids) handle_awaited_request(id);
   std::vector<TransferId> new_ids;
   for (const PullOffer& offer : list.offers) {
     validate_manifest(offer.request);

@@ -12,6 +12,8 @@ class OfferReceiver {
                 Catalog& catalog, StatusPublisher& statuses, Inbox& inbox);
   void schedule_report();
 
+  std::function<void(const TransferId&)> handle_awaited_request;  // The role sets it.
+
  private:
   void handle_offers(const MessageOrigin& origin, const PullOfferList& list);
   void handle_offer(NodeId gateway, const PullOffer& offer);

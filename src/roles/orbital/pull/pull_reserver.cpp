@@ -116,7 +116,24 @@ std::vector<CustodyEntry*> PullReserver::list_pulls_within_prefetch() {
   for (const auto& [stream, id] : full_streams) std::erase(entries, ledger_.find_entry(id));
   for (const CustodyEntry* entry : entries) schedule_.set_within_prefetch(*entry, true);
   set_full_streams(std::move(full_streams));
+  if (has_full_stream()) displace_pulls_beyond_prefetch({entries.begin(), entries.end()});
   return entries;
+}
+
+// A restart restores the reservations of pulls that an earlier one displaces once it has its size.
+void PullReserver::displace_pulls_beyond_prefetch(const std::set<const CustodyEntry*>& pulls_within) {
+  std::vector<CustodyEntry*> entries;
+  for (const TransferId& id : space_.get_reservations() | std::views::keys) {
+    CustodyEntry* entry = ledger_.find_entry(id);
+    if (entry->manifest->pull.prefetch_bytes > 0 && full_streams_.contains(entry->manifest->stream) &&
+        !pulls_within.contains(entry))
+      entries.push_back(entry);
+  }
+  for (CustodyEntry* entry : entries) {
+    cancel_reservation(*entry);
+    schedule_.set_within_prefetch(*entry, false);
+    statuses_.schedule_update(entry->id);
+  }
 }
 
 void PullReserver::set_full_streams(std::map<std::string, TransferId> streams) {

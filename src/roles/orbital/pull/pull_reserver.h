@@ -22,6 +22,7 @@ class PullReserver {
 
  private:
   std::vector<CustodyEntry*> list_pulls_within_prefetch();
+  void displace_pulls_beyond_prefetch(const std::set<const CustodyEntry*>& pulls_within);
   void set_full_streams(std::map<std::string, TransferId> streams);
   void schedule_stream_update(const std::string& stream);
   bool needs_storage_now(const CustodyEntry* entry) const;

@@ -21,6 +21,7 @@ class ShardLister {
 
   // The requests end when the caller releases the result.
   std::shared_ptr<const ShardListing> begin_listing(const std::string& prefix);
+  bool is_listing() const { return !fetches_.empty(); }
 
  private:
   struct Fetch {
