@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "api/fleet_queries.h"
+#include "api/latest_selection.h"
 #include "archive/backup/transfer_state_copy.h"
 #include "archive/files/catalog_indexer.h"
 #include "archive/files/directory_members.h"
@@ -219,9 +220,12 @@ HttpResponse list_files_with_retries(const ApiCall& call, int attempt_count) {
   FilePage page;
   try {
     if (get_parameter(call.query, "sequence") == "latest") {
-      if (const std::string cause = refresh_catalog(call, query); !cause.empty())
-        throw Error(ErrorCode::kUnavailable, "cannot determine the latest file: {}", cause);
-      page.statuses = call.get_published_files().list_latest_files(query);
+      select_latest_files(call, [&] {
+        if (const std::string cause = refresh_catalog(call, query); !cause.empty())
+          throw Error(ErrorCode::kUnavailable, "cannot determine the latest file: {}", cause);
+        page.statuses = call.get_published_files().list_latest_files(query);
+        return page.statuses;
+      });
     } else {
       query.sequence = get_integer_parameter<std::uint64_t>(call.query, "sequence", 0);
       if (query.sequence == 0 && call.query.contains("sequence"))

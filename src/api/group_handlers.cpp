@@ -1,6 +1,7 @@
 // Requests for the steps of groups.
 #include "api/authorization.h"
 #include "api/handlers.h"
+#include "api/latest_selection.h"
 
 namespace obt {
 namespace {
@@ -67,19 +68,29 @@ PublishedFiles open_group_files(const ApiCall& call) {
   return call.get_published_files();
 }
 
-// Throws if the selection is ambiguous.
-std::vector<GroupStep> select_steps(const ApiCall& call, const PublishedFiles& files) {
-  std::vector<GroupStep> steps =
-      files.select_group_steps(get_required_parameter(call.query, "group"), parse_step_parameter(call.query));
-  if (steps.size() > 1 && steps.front().get_state() == StepState::kComplete)
-    throw Error(ErrorCode::kNotFound, "{}", *explain_unusable_steps(steps));
-  return steps;
-}
-
 std::vector<TransferStatus> list_step_members(std::span<const GroupStep> steps) {
   std::vector<TransferStatus> members;
   for (const GroupStep& step : steps) std::ranges::copy(step.members, std::back_inserter(members));
   return members;
+}
+
+// Throws if the selection is ambiguous.
+std::vector<GroupStep> select_steps(const ApiCall& call, const PublishedFiles& files) {
+  const std::string group = get_required_parameter(call.query, "group");
+  const StepSelector selector = parse_step_parameter(call.query);
+  std::vector<GroupStep> steps;
+  const auto select_members = [&] {
+    steps = files.select_group_steps(group, selector);
+    return list_step_members(steps);
+  };
+  if (selector.number) {
+    select_members();
+  } else {
+    select_latest_files(call, select_members);
+  }
+  if (steps.size() > 1 && steps.front().get_state() == StepState::kComplete)
+    throw Error(ErrorCode::kNotFound, "{}", *explain_unusable_steps(steps));
+  return steps;
 }
 
 HttpResponse make_step_listing(const ApiCall& call, JsonWriter document, std::span<const GroupStep> steps,

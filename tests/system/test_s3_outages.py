@@ -2,6 +2,7 @@
 
 import itertools
 import re
+import threading
 import time
 
 import pytest
@@ -159,3 +160,30 @@ def test_restore_is_compressed_after_several_failed_encodings(cluster, proxy, tm
         "sat-01", "pull", "objects/sat-01/checkpoints/1", "--stream", "r", "--timeout", 60
     )
     assert len(times) == 6 and pull["payload_bytes"] < pull["size_bytes"] / 10
+
+
+def test_standby_gets_a_checkpoint_that_is_encoded_slower_than_the_next_is_published(
+    cluster, proxy, tmp_path
+):
+    def list_inbox(stream):
+        return [
+            path.name for path in sorted(cluster.get_data_directory("sat-01").glob(f"inbox/{stream}/*/*"))
+        ]
+
+    is_uploading, may_upload = threading.Event(), threading.Event()
+
+    def delay_encoding(request, body):
+        if re.search("/shards/.*[?]uploads", request.path):
+            is_uploading.set()
+            may_upload.wait(120)
+
+    proxy.intercept_request = delay_encoding
+    (tmp_path / "a").write_bytes(bytes(3_000_000))
+    push_path(cluster, tmp_path / "a", "--wait", stream="s")
+    cluster.run_command("archive-1", "standby", "set", "sat-01/s", "--to", "sat-01", "--stream", "standby")
+    assert is_uploading.wait(60)
+    cluster.publish_file("b")
+    cluster.run_command("archive-1", "standby", "set", "sat-01/s", "--to", "sat-01", "--stream", "witness")
+    wait_until(lambda: list_inbox("witness") == ["b"])
+    may_upload.set()
+    wait_until(lambda: list_inbox("standby") == ["a", "b"])

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "archive/files/catalog_indexer.h"
+#include "archive/files/closed_logs.h"
 #include "archive/files/directory_members.h"
 #include "archive/files/slice_verification.h"
 #include "archive/publication/publication_log.h"
@@ -78,24 +79,6 @@ bool can_reach_sequence(const Catalog& catalog, const TransferStatus& pending_pu
              [&](const CatalogStream& stream) {
                return stream.node_name != pending_push.node_name && add_pushes(stream.node_name);
              });
-}
-
-// Whether the log has yet to get the outcomes that its node knew when the epoch began.
-bool is_log_closed(ObjectStore& store, const std::string& node_name) {
-  const std::shared_ptr<const Epoch> epoch = store.find_log_registry()->get_epoch();
-  const auto accepted_log =
-      std::ranges::find(epoch->logs, to_lower_case(format_log_key(Direction::kPush, node_name)),
-                        [](const auto& entry) { return to_lower_case(entry.first); });
-  if (accepted_log == epoch->logs.end()) return false;
-  const RecordLog log = open_log(store, accepted_log->first);
-  for (LogPosition position{.next_index = accepted_log->second.end_index, .epoch = epoch->number};;) {
-    const LogSegment<CommitRecord> segment = log.read_records<CommitRecord>(position);
-    if (segment.snapshot_index ||
-        std::ranges::count(segment.records, epoch->number, &CommitRecord::reopened_epoch) > 0)
-      return false;
-    if (segment.is_at_end) return true;
-    position = segment.end;
-  }
 }
 
 }  // namespace

@@ -224,6 +224,16 @@ AssignmentResult assign_log(ObjectStore& store, const AssignmentRequest& request
   return {};
 }
 
+std::set<std::string> list_marked_logs(std::span<const std::string> markers, NodeId node) {
+  const std::string suffix = format_marker_name("", node);
+  std::set<std::string> names;
+  for (const std::string& marker : markers) {
+    if (node != kNoNode && marker.ends_with(suffix))
+      names.insert(marker.substr(0, marker.size() - suffix.size()));
+  }
+  return names;
+}
+
 bool has_log_had_node(ObjectStore& store, const std::string& name, NodeId node) {
   if (std::ranges::count(store.list_children(kPublicationLogsKey), name) == 0) return false;
   const LogAssignment assignment = read_log_state(store, name).assignment;

@@ -35,6 +35,9 @@ struct AssignmentResult {
 // not assigned to the node. Blocks and throws Error.
 AssignmentResult assign_log(ObjectStore& store, const AssignmentRequest& request);
 
+// The logs that have had the node, according to `markers`, which are the children of kLogNodesKey.
+std::set<std::string> list_marked_logs(std::span<const std::string> markers, NodeId node);
+
 // These two block and throw Error.
 bool has_log_had_node(ObjectStore& store, const std::string& name, NodeId node);
 // For a name that no node has now. It throws kUnavailable if another gateway appends to that log meanwhile.

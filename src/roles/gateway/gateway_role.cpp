@@ -67,8 +67,19 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
                                                            : std::optional(chains_.explain_wait(node));
           },
           std::bind_front(&GatewayRole::handle_pull_log_end, this)),
-      standbys_(agent_.context, agent_.peers, catalog_, archive.get_object_store(), *this,
-                std::bind_front(&GatewayRole::is_catalog_current, this)),
+      standbys_(agent_.context, agent_.peers, catalog_, archive.get_object_store(),
+                {[this](NodeId node) {
+                   return is_catalog_current() && (node == kNoNode || pulls_.has_history(node));
+                 },
+                 [this](NodeId node, const Submission& submission, StatusCallback callback,
+                        ErrorCallback error_callback) {
+                   pulls_.submit_ground_request({factory_.create_manifest(node, Direction::kPull, submission),
+                                                 submission, std::move(callback), std::move(error_callback)});
+                 },
+                 [this](const TransferStatus& pull, StatusCallback callback, ErrorCallback error_callback) {
+                   executor_.submit_command({.type = CommandType::kAbandon, .id = pull.id}, pull,
+                                            std::move(callback), std::move(error_callback));
+                 }}),
       recompressor_(agent_.context, agent_.peers, *archive.get_object_store(),
                     services.encoder_thread_count > 0 ? count_bzip3_threads() : 0,
                     std::bind_front(&GatewayRole::is_catalog_current, this)),

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/files/closed_logs.h"
 #include "archive/shards/shard_recompression.h"
 #include "archive/shards/shard_store.h"
 #include "base/security/stream_prefixes.h"
@@ -59,7 +60,8 @@ ShardServer::ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& repli
       catalog_(catalog),
       payloads_(payloads),
       summaries_(summaries),
-      handlers_(std::move(handlers)) {}
+      handlers_(std::move(handlers)),
+      orbital_names_(list_orbital_names(context.cluster)) {}
 
 void ShardServer::remove_entry(const CustodyEntry& entry) {
   unavailable_ids_.erase(entry.id);
@@ -145,8 +147,24 @@ void ShardServer::reference_restored_files(std::span<IssuedTicket> tickets,
   get_object_store().run_jobs(check_jobs);
 }
 
+bool ShardServer::awaits_report(const Manifest& request) const {
+  const std::optional<RestorePath> path = parse_restore_request(request.name);
+  if (!path || path->sequence || (path->step_rank && path->step_rank->step.number) ||
+      !has_been_restored(get_object_store()))
+    return false;
+  std::vector<TransferStatus> files;
+  if (path->step_rank) {
+    for (GroupStep& step : get_published_files().select_group_steps(path->stream, path->step_rank->step))
+      std::ranges::move(step.members, std::back_inserter(files));
+  } else if (std::optional<TransferStatus> file = get_published_files().find_push(*path)) {
+    files.push_back(std::move(*file));
+  }
+  return explain_awaited_report(get_object_store(), orbital_names_, files).has_value();
+}
+
 std::optional<Content> ShardServer::find_content(const Manifest& request) const {
   try {
+    if (awaits_report(request)) return std::nullopt;
     if (const std::optional<RestorePath> path = parse_restore_request(request.name)) {
       std::optional<Content> file = find_published_push(get_published_files(), *path);
       if (file && !is_source_covered(request, *file)) return std::nullopt;
@@ -430,6 +448,10 @@ void ShardServer::look_up_replacement(const CustodyEntry& entry, ReadFailure fai
 void ShardServer::run_lookup(const Manifest& request, Lookup& lookup) const {
   if (lookup.planned_pull) {
     lookup.content = payloads_.find_content(*lookup.planned_pull);
+    lookup.state = LookupState::kPending;
+    return;
+  }
+  if (!request.content && awaits_report(request)) {
     lookup.state = LookupState::kPending;
     return;
   }

@@ -90,7 +90,9 @@ class ShardServer {
     LookupState state = LookupState::kComplete;
   };
 
-  std::optional<Content> find_content(const Manifest& request) const;  // Blocks.
+  // Both block. `latest` has no content while a restored archive awaits the report of a node of its result.
+  std::optional<Content> find_content(const Manifest& request) const;
+  bool awaits_report(const Manifest& request) const;
 
   void sign_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content,
                   LookupState lookup_state);
@@ -115,6 +117,7 @@ class ShardServer {
   PayloadPlanner& payloads_;
   const SummaryTable& summaries_;
   const Handlers handlers_;
+  const std::map<NodeId, std::string> orbital_names_;  // For worker threads. A rename needs a restart.
   EntryTable<std::shared_ptr<ObjectFragmentReader>> push_readers_{ledger_};
   EntryTable<ReadFailure> read_failures_{ledger_};
   RoundRobinSet<TransferId> unavailable_ids_;  // Their objects are missing or unreadable.

@@ -20,10 +20,17 @@ void StandbyRules::change_rule(const StandbyStream& standby, const std::optional
 }
 
 LogProgress StandbyRules::apply_segment(const LogSegment<Change>& segment) {
-  if (segment.is_restarted) rules_.clear();
+  if (segment.is_restarted) {
+    rules_.clear();
+    removal_counts_.clear();
+  }
   for (const auto& [standby, rule] : segment.records) {
     rules_.erase(standby);
-    if (rule) rules_.emplace(standby, *rule);
+    if (rule) {
+      rules_.emplace(standby, *rule);
+    } else {
+      ++removal_counts_[standby];
+    }
   }
   position_ = segment.end;
   return LogProgress(segment);

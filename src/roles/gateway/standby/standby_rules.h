@@ -42,6 +42,10 @@ class StandbyRules {
                    const std::optional<StandbyRule>& rule);  // nullopt removes it.
 
   const std::map<StandbyStream, StandbyRule>& get_rules() const { return rules_; }
+  // How often the standby's rule has been removed. Its inbox may have been emptied each time.
+  std::uint64_t get_generation(const StandbyStream& standby) const {
+    return removal_counts_.contains(standby) ? removal_counts_.at(standby) : 0;
+  }
 
  private:
   struct Change {
@@ -56,6 +60,7 @@ class StandbyRules {
   const RecordLog log_;
   LogPosition position_;
   std::map<StandbyStream, StandbyRule> rules_;
+  std::map<StandbyStream, std::uint64_t> removal_counts_;
 };
 
 }  // namespace obt

@@ -1,7 +1,9 @@
 #include "roles/orbital/pull/standby_pruner.h"
 
 #include "archive/object_store/directory/directory_store.h"
+#include "format/manifest/restore_path.h"
 #include "roles/common/idempotency_keys.h"
+#include "roles/common/pull/standby_order.h"
 #include "roles/common/transfer_factory.h"
 
 namespace obt {
@@ -21,6 +23,29 @@ bool is_standby_file(const TransferStatus& file, std::span<const TransferStatus>
          std::ranges::any_of(files, [&](const TransferStatus& other) {
            return other.name == file.name && has_standby_key(other.id);
          });
+}
+
+// Whether `file` follows the checkpoint that `pull` restores in the stream of their source, which may have
+// been renamed.
+bool is_later_checkpoint(const TransferStatus& file, const TransferStatus& pull) {
+  const std::optional<RestorePath> file_path = parse_restore_path(file.name);
+  const std::optional<RestorePath> pull_path = parse_restore_path(pull.name);
+  return file_path && pull_path && file_path->stream == pull_path->stream &&
+         file_path->sequence >= pull_path->sequence;
+}
+
+// The stream's files that standing requests have delivered before before_sequence, the newest first. Each has
+// the name that the node had at the time.
+std::vector<TransferStatus> list_standby_files(const Catalog& catalog, const std::string& stream,
+                                               std::uint64_t before_sequence, std::size_t limit) {
+  std::vector<TransferStatus> files;
+  for (const CatalogStream& listed : catalog.list_streams({.direction = Direction::kPull, .stream = stream}))
+    std::ranges::move(catalog.list_files(listed, before_sequence, limit), std::back_inserter(files));
+  std::ranges::sort(files, std::greater(), &TransferStatus::sequence);
+  std::vector<TransferStatus> standby_files;
+  std::ranges::copy_if(files, std::back_inserter(standby_files),
+                       [&](const TransferStatus& file) { return is_standby_file(file, files); });
+  return standby_files;
 }
 
 }  // namespace
@@ -49,37 +74,55 @@ void StandbyPruner::handle_unreserved_pull(const Manifest& request) {
 }
 
 void StandbyPruner::schedule_deletion(const Manifest& request) {
-  newest_ids_[request.stream] = request.id;
+  newest_requests_[request.stream] = request;
   has_new_request_ = true;
   job_.schedule_attempt();
 }
 
 JobAttempt StandbyPruner::prepare_deletion() {
   has_new_request_ = false;
-  return {[this, ids = newest_ids_] {
-            for (const auto& [stream, id] : ids) delete_older_files(id);
+  return {[this, requests = newest_requests_] {
+            for (const auto& [stream, request] : requests) delete_older_files(request);
           },
           [this] {
-            if (!has_new_request_) newest_ids_.clear();
+            if (!has_new_request_) newest_requests_.clear();
           }};
 }
 
-// The pull counts as one of the kept files, also while it waits for storage. The last file stays until then.
-void StandbyPruner::delete_older_files(const TransferId& id) const {
-  const std::optional<TransferStatus> pull = catalog_.read_status(id);
+// The pull counts as one of the kept files, also while it waits for storage. An intact file stays until then.
+void StandbyPruner::delete_older_files(const Manifest& request) const {
+  std::optional<TransferStatus> pull = catalog_.read_status(request.id);
   if (!pull) return;
+  if (!pull->content) pull->content = request.content;  // A pending status is updated after a delay.
   const bool is_visible = pull->state == TransferState::kVisible;
-  if (!is_visible && (is_final(pull->state) || pull->kept_file_count < 2)) return;
-  const std::vector<TransferStatus> files = catalog_.list_files(
-      {pull->node_name, Direction::kPull, pull->stream}, is_visible ? pull->sequence : INT64_MAX,
-      pull->kept_file_count + kExaminedFileCount);
-  std::vector<TransferStatus> older_files;
-  std::ranges::copy_if(files, std::back_inserter(older_files),
-                       [&](const TransferStatus& file) { return is_standby_file(file, files); });
-  files_.mark_absent_files(older_files);
-  std::erase_if(older_files, [](const TransferStatus& file) { return file.is_deleted; });
-  if (older_files.size() >= pull->kept_file_count)
-    files_.delete_files(std::span(older_files).subspan(pull->kept_file_count - 1));
+  const std::uint32_t kept_count = pull->kept_file_count & ~kMayBeOutdatedBit;
+  if (!is_visible && (is_final(pull->state) || kept_count < 2)) return;
+  if (is_visible) files_.mark_absent_files({&*pull, 1});
+  if (pull->is_deleted) return;
+  std::vector<TransferStatus> files = list_standby_files(
+      catalog_, pull->stream, is_visible ? pull->sequence : INT64_MAX, kept_count + kExaminedFileCount);
+  files_.mark_absent_files(files);
+  const auto is_copy = [&](const TransferStatus& file) {
+    return file.content->sha256 == pull->content->sha256;
+  };
+  const auto is_later = [&](const TransferStatus& file) {
+    return !is_copy(file) && is_later_checkpoint(file, *pull);
+  };
+  const bool may_be_outdated = (pull->kept_file_count & kMayBeOutdatedBit) != 0;
+  std::erase_if(files, [&](const TransferStatus& file) {
+    return file.is_deleted || (may_be_outdated && is_later(file));
+  });
+  if (files.size() < kept_count) return;
+  if (!is_visible) {
+    // The files to keep come first. The pull needs no transfer while a copy stays, and the archive has
+    // deleted each later checkpoint.
+    std::ranges::stable_partition(files, std::not_fn(is_later));
+    std::ranges::stable_partition(files, is_copy);
+    const auto intact_file = std::ranges::find_if(
+        files, [this](const TransferStatus& file) { return files_.verify_file(file, [] {}).empty(); });
+    if (intact_file != files.end()) std::rotate(files.begin(), intact_file, intact_file + 1);
+  }
+  files_.delete_files(std::span(files).subspan(kept_count - 1));
 }
 
 }  // namespace obt

@@ -17,11 +17,11 @@ class StandbyPruner {
  private:
   void schedule_deletion(const Manifest& request);
   JobAttempt prepare_deletion();
-  void delete_older_files(const TransferId& id) const;  // Blocks.
+  void delete_older_files(const Manifest& request) const;  // Blocks.
 
   Catalog& catalog_;
   const PublishedFiles files_;
-  std::map<std::string, TransferId> newest_ids_;      // By stream, until it is pruned.
+  std::map<std::string, Manifest> newest_requests_;   // By stream, until it is pruned.
   std::map<std::string, TransferId> unreserved_ids_;  // By stream: the last one that was handled.
   bool has_new_request_ = false;                      // Since the last attempt began.
   RetriedJob job_;
