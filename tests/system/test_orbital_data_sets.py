@@ -184,6 +184,7 @@ def test_delivered_prefix_is_no_file_although_a_shard_has_its_name(cluster, tmp_
     [shard] = cluster.run_json("sat-01", "pull", "corpus/", "--stream", "data", "--wait")["transfers"]
     prefix_id = list_pulls(cluster)[-1]["id"]
     assert [file["id"] for file in list_files(cluster)] == [shard["id"]]
+    assert cluster.run_json("sat-01", "ls", "data", "--state", "deleted")["files"] == []
     assert cluster.run_json("sat-01", "tree", "data", tmp_path / "tree")["file_count"] == 1
     for command in (("get", prefix_id, tmp_path / "copy"), ("ls", prefix_id), ("rm", prefix_id)):
         assert "is a prefix" in cluster.run_command("sat-01", *command, expected_status=1).stderr

@@ -32,7 +32,8 @@ CatalogPage read_next_page(const Catalog& catalog, CatalogQuery& query) {
   CatalogPage page = catalog.list_statuses(query);
   if (page.is_truncated) query.before = page.statuses.front().id;
   std::erase_if(page.statuses, [&](const TransferStatus& status) {
-    return is_supply_stream(status.stream) || !matches_node_spelling(status, query.node_name);
+    return is_supply_stream(status.stream) || is_delivered_prefix(status) ||
+           !matches_node_spelling(status, query.node_name);
   });
   return page;
 }
