@@ -157,7 +157,26 @@ std::size_t repeat_failed_read(const FailedFile& file, std::uint64_t offset, Mut
   return total;
 }
 
+// POSIX_FADV_DONTNEED evicts no mapped or dirty page, and no part of a large folio, so it serves only file
+// systems without direct I/O.
 ssize_t read_uncached_block(int descriptor, std::uint64_t offset, MutableByteView bytes) {
+  const std::string path = "/proc/self/fd/" + std::to_string(descriptor);
+  if (const int result = open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC); result >= 0) {
+    const std::size_t skipped_bytes = offset % kDiskBlockBytes;
+    const Buffer block = Buffer::allocate_aligned(kDiskBlockBytes);
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(pread(result, block.get_view().data(), kDiskBlockBytes, offset - skipped_bytes));
+    const int error_number = errno;
+    close(result);
+    errno = error_number;
+    if (count >= 0) {
+      const std::size_t size =
+          std::min(bytes.size(), std::max<std::size_t>(count, skipped_bytes) - skipped_bytes);
+      std::copy_n(block.get_view().data() + skipped_bytes, size, bytes.data());
+      return size;
+    }
+    if (error_number != EINVAL) return count;
+  }
   posix_fadvise(descriptor, offset - offset % kDiskBlockBytes, kDiskBlockBytes, POSIX_FADV_DONTNEED);
   return TEMP_FAILURE_RETRY(pread(descriptor, bytes.data(), bytes.size(), offset));
 }

@@ -1,7 +1,11 @@
 // Only a block that keeps failing on a working disk is damage.
 #include "base/platform/failed_read.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -84,6 +88,34 @@ TEST_F(FailedReadTest, OtherErrorsAreNoDamage) {
   for (const int error_number : {EACCES, ESTALE, ETIMEDOUT, ENOMEM})
     EXPECT_EQ(repeat_read([](std::uint64_t index) { return index == 3; }, error_number),
               ReadResult::kUnavailable);
+}
+
+long count_device_reads() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_inblock;
+}
+
+TEST(UncachedReadTest, ReadsTheDeviceAlthoughThePageIsMapped) {
+  const TemporaryDirectory directory;
+  const Path path = directory.get_path() / "file";
+  std::ofstream(path) << std::string(kDiskBlockBytes - 1, 'a') << 'b';
+  const Buffer block = Buffer::allocate_aligned(kDiskBlockBytes);
+  const int direct_descriptor = open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC);
+  long read_count = count_device_reads();
+  const bool is_counted = pread(direct_descriptor, block.get_view().data(), kDiskBlockBytes, 0) > 0 &&
+                          count_device_reads() > read_count;
+  close(direct_descriptor);
+  if (!is_counted) GTEST_SKIP() << "the file system counts no direct reads";
+
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  void* mapping = mmap(nullptr, kDiskBlockBytes, PROT_READ, MAP_SHARED | MAP_POPULATE, descriptor, 0);
+  read_count = count_device_reads();
+  EXPECT_EQ(read_uncached_block(descriptor, kDiskBlockBytes - 1, block.get_view().first(1)), 1);
+  EXPECT_GT(count_device_reads(), read_count);
+  EXPECT_EQ(block.get_view()[0], 'b');
+  munmap(mapping, kDiskBlockBytes);
+  close(descriptor);
 }
 
 }  // namespace
