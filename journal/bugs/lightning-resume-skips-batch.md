@@ -12,6 +12,10 @@ A length would stop the prefetching, but the number of samples is unknown before
 would make `limit_train_batches` read the same first batches forever. The gathering happens only for the loader's and the data module's state, which every
 rank computes. In `on_save_checkpoint()` a job may ask on rank 0 alone, and a collective would hang it.
 
+A model that tested this fix resumed from Lightning's default checkpoint, at an epoch's end, and got sample 0 again: Lightning saves the loader's state there,
+but loads it only within an epoch. My test had saved only by steps. The loader now takes its state from the fit loop. With `estimated_stepping_batches`,
+Lightning has fetched a batch before it restores anything, so that resume fails before its first step, and names the remedy.
+
 **Cost.** One `all_gather_object` for each save. Two-rank checkpoints of 0.5.0 still lack rank 1's position.
 
 **Test.** `test_dataset_loaders.py` resumes at every batch.

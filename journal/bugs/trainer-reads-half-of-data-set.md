@@ -16,6 +16,9 @@ and discards the others' samples. The data set had already limited each rank to 
 | A hook on `prepare_data_loader()` | It needs the launcher, which a data set does not. |
 | The call stack, at `iter()` and when it is pickled for a spawned worker | Chosen. A forked worker inherits the stack. It depends on three class names, which the test runs. |
 
+A model that tested this fix read the data set in a prefetching thread, whose stack has no loader. The main thread's stack now counts too. That misjudges a
+data set which an unrelated thread begins to read while the main thread is inside Accelerate's loader.
+
 **Cost.** One walk of the stack for each iteration. Without dispatch, each rank pulls every shard.
 
 **Test.** `test_dataset_loaders.py`.

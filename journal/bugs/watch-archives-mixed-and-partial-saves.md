@@ -20,6 +20,9 @@ With `--pattern`, where they cannot be joined, `--keep-latest N` keeps (N + 1) x
   steps have it, on disk or among the last three commits.
 - Holding the first step until a second one shows the parts would leave a job with one save unarchived. It is pushed at once, and again when it gains a part.
 
+A model that tested this fix found two more. An `eval.json` after the marker made `watch` refuse every step, which 0.5.0 had archived; such results are
+now exempt, unless the checkpoint has nothing else. And Accelerate's `optimizer_0` was no part, because of its number; one of up to two digits is now an index.
+
 **Cost.** A save whose marker is not last is named instead of pushed. The first step of a job with parts can be pushed twice. A step with parts has a new
 name in the archive. Retention still counts the files of `--pattern` singly.
 

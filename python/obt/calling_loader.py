@@ -6,7 +6,9 @@ set. A wrapper may lie between them, so only the call stack shows it. A forked w
 
 import enum
 import sys
+import threading
 import traceback
+from types import FrameType
 from typing import Any
 
 _LIGHTNING_PACKAGES = ("lightning.pytorch", "pytorch_lightning")
@@ -20,11 +22,11 @@ class Division(enum.Enum):
     EACH_RANK = enum.auto()  # Each reads all samples, and discards those of the others.
 
 
-def _list_callers(*module_names: str) -> list[tuple[Any, str]]:
+def _list_callers(*module_names: str, first_frame: FrameType | None = None) -> list[tuple[Any, str]]:
     """Returns `self` and the function's name for each frame of those modules, the innermost first."""
     return [
         (frame.f_locals.get("self"), frame.f_code.co_name)
-        for frame, _ in traceback.walk_stack(sys._getframe())
+        for frame, _ in traceback.walk_stack(first_frame or sys._getframe())
         if frame.f_globals.get("__name__") in module_names
     ]
 
@@ -34,11 +36,11 @@ def _list_lightning_callers(module_name: str) -> list[tuple[Any, str]]:
 
 
 def find_division() -> Division:
-    class_names = {
-        base.__name__
-        for caller, _ in _list_callers("accelerate.data_loader")
-        for base in type(caller).__mro__
-    }
+    callers = _list_callers("accelerate.data_loader")
+    # A wrapper may read ahead in a thread. The loader then waits for the first sample in the main thread.
+    main_frame = sys._current_frames().get(threading.main_thread().ident or 0)
+    callers += _list_callers("accelerate.data_loader", first_frame=main_frame)
+    class_names = {base.__name__ for caller, _ in callers for base in type(caller).__mro__}
     if "DataLoaderDispatcher" in class_names:
         return Division.RANK_0
     return (
@@ -59,3 +61,16 @@ def is_saved_for_all_ranks() -> bool:
         name == "dump_checkpoint"
         for _, name in _list_lightning_callers("trainer.connectors.checkpoint_connector")
     )
+
+
+def find_fit_loop() -> Any:
+    return next((loop for loop, _ in _list_lightning_callers("loops.fit_loop")), None)
+
+
+def find_unloaded_state(fit_loop: Any, loader: object) -> Any:
+    """The state of `loader` in Lightning's checkpoint, which it loads only within an epoch, or None."""
+    if fit_loop is None or not fit_loop._combined_loader_states_to_load or fit_loop._combined_loader is None:
+        return None
+    loaders = [other for other in fit_loop._combined_loader.flattened if hasattr(other, "load_state_dict")]
+    states = zip(loaders, fit_loop._combined_loader_states_to_load, strict=False)
+    return next((state for other, state in states if other is loader), None)

@@ -15,7 +15,14 @@ from typing import Any, NamedTuple
 
 import torch  # type: ignore[import]
 
-from .calling_loader import Division, find_division, find_prefetching_fetcher, is_saved_for_all_ranks
+from .calling_loader import (
+    Division,
+    find_division,
+    find_fit_loop,
+    find_prefetching_fetcher,
+    find_unloaded_state,
+    is_saved_for_all_ranks,
+)
 from .client import Client, ObtError
 from .connection import Connection, load_endpoint
 from .prefetch_limits import allocate_share_index, compute_default_prefetch, parse_size
@@ -483,8 +490,22 @@ class ShardLoader:
     options: dict[str, Any]
 
     def __iter__(self) -> Generator[Any, None, None]:
+        fit_loop = find_fit_loop()
+        if state := find_unloaded_state(fit_loop, self):
+            self.load_state_dict(dict(state))
+            state.clear()
         self.dataset._prepare_iteration(self.options["num_workers"] or 1, worker_id=None)
-        return self.dataset._begin_iteration(self.dataset._generate_batches(self.options))
+        return self.dataset._begin_iteration(self._generate_batches(fit_loop))
+
+    def _generate_batches(self, fit_loop: Any) -> Generator[Any, None, None]:
+        with contextlib.closing(self.dataset._generate_batches(self.options)) as batches:
+            for batch in batches:
+                if find_unloaded_state(fit_loop, self):
+                    raise ObtError(
+                        "Lightning began to read before it restored its checkpoint, so it ignores the saved "
+                        "position: use max_steps instead of estimated_stepping_batches"
+                    )
+                yield batch
 
     def state_dict(self) -> dict[str, str]:
         return self.dataset.state_dict()

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import fcntl
+import gc
 import hashlib
 import http
 import itertools
@@ -332,6 +333,7 @@ def _lock_stream(node_url: str, stream: str, timeout_s: float) -> int:
     path = Path(tempfile.gettempdir(), f"obt-{os.getuid()}-{digest}.lock")
     descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
     end_time = time.monotonic() + timeout_s
+    has_collected = False
     while True:
         with contextlib.suppress(BlockingIOError):
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -341,4 +343,7 @@ def _lock_stream(node_url: str, stream: str, timeout_s: float) -> int:
             raise StreamInUseError(
                 f"another reader uses stream {stream}: give each data set its own stream=NAME"
             )
+        if not has_collected:  # An abandoned iteration of this process may be in a reference cycle.
+            gc.collect()
+            has_collected = True
         time.sleep(0.05)

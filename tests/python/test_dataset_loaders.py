@@ -110,3 +110,20 @@ def test_default_limits_of_many_data_sets_leave_room_for_another(tmp_path):
         assert len(limits) == 6 and sum(limits.values()) < 32_000_000
     finally:
         fleet.stop_processes()
+
+
+def test_data_set_in_a_prefetching_thread_is_whole_under_accelerate(fleet):
+    samples = put_corpus(fleet, 4)
+    source = """
+        import accelerate, os
+        from concurrent.futures import ThreadPoolExecutor
+
+        class Prefetcher(torch.utils.data.IterableDataset):
+            def __iter__(self):
+                yield from ThreadPoolExecutor().submit(list, create_dataset()).result()
+
+        loader = accelerate.Accelerator(cpu=True).prepare(torch.utils.data.DataLoader(Prefetcher()))
+        os.environ.update(RANK="0", WORLD_SIZE="2")
+        print(json.dumps(sorted(map(int, loader))))
+    """
+    assert read_result(start_reader(fleet, source)) == samples

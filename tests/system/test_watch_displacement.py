@@ -39,6 +39,7 @@ def test_file_that_is_newer_than_its_marker_is_refused_until_the_save_ends(train
     assert training.watch_once(*options, expected_status=5) == []
     assert f"{first_name} was written after" in training.messages
     training.write_files("checkpoint-1", {marker_name: files[marker_name], "train.log": b"saved"})
+    training.write_files("checkpoint-1", {"eval.json": b"{}"})
     os.utime(training.path / "checkpoint-1/train.log", (4e9, 4e9))
     assert training.watch_once(*options) == ["checkpoint-1"]
 
@@ -126,3 +127,11 @@ def test_number_of_a_rank_is_no_step(training):
     for name in ("step-100/rank1.pt", "step-100/rank0.pt", "step-100/model_1.pt", "step-100/model_0.pt"):
         training.write_files("", {name: create_torch_bytes(name=name)})
         assert training.watch_once("--pattern", "*.pt", "--recursive") == [name.replace("/", "--")]
+
+
+def test_numbered_parts_are_one_checkpoint_but_the_steps_of_a_run_are_not(training):
+    for part in ("pytorch_model_fsdp_0", "optimizer_0"):
+        save_part(training, 1, part)
+    for name in ("stage-step2/500", "stage-step3/checkpoint-5"):
+        training.write_files(name, DCP_FILES | {"__0_0.distcp": create_torch_bytes(name=name)})
+    assert sorted(training.watch_once(*DCP)) == ["stage-step2--500", "stage-step3--checkpoint-5", "step-1"]

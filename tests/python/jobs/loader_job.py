@@ -117,6 +117,7 @@ def check_lightning():
         saver = lightning.pytorch.callbacks.ModelCheckpoint(
             "output", "{step:02}", every_n_train_steps=1, save_top_k=-1
         )
+        epoch_saver = lightning.pytorch.callbacks.ModelCheckpoint("epochs", "{epoch}", save_top_k=-1)
         lightning.Trainer(
             accelerator="cpu",
             devices=RANK_COUNT,
@@ -127,7 +128,7 @@ def check_lightning():
             enable_model_summary=False,
             enable_checkpointing=not checkpoint,
             limit_val_batches=0 if checkpoint else None,
-            callbacks=[] if checkpoint else [saver],
+            callbacks=[] if checkpoint else [saver, epoch_saver],
         ).fit(model, datamodule=data, ckpt_path=checkpoint)
         return model
 
@@ -139,6 +140,7 @@ def check_lightning():
         assert len(checkpoints) == len(model.batches)
         for index, checkpoint in enumerate(checkpoints):
             assert fit_model(checkpoint).batches == model.batches[index + 1 :], index
+        assert fit_model("epochs/epoch=0.ckpt").batches == model.batches[len(model.batches) // 2 :]
 
 
 def check_trainer():

@@ -65,8 +65,13 @@ bool has_weights_extension(const Path& path) {
 
 bool is_log_file(const Path& path) { return matches_any_pattern(path, {"*.log", "events.out.tfevents.*"}); }
 
+bool is_result_file(const Path& path) {
+  return matches_any_pattern(
+      path, {"*.csv", "*.html", "*.jpg", "*.json", "*.jsonl", "*.md", "*.png", "*.txt", "*.yaml"});
+}
+
 bool is_part_name(const std::string& name) {
-  static const std::regex pattern(R"((\D|(rank|stage|fp|bf)[-_]?\d+)+)", std::regex::icase);
+  static const std::regex pattern(R"(\D(\D|ank[-_]?\d+|\d{1,2}(?!\d))*)", std::regex::icase);
   return regex_match(name, pattern);
 }
 

@@ -18,6 +18,7 @@ std::string mask_numbers(const std::string& text);  // Replaces each number with
 bool matches_any_pattern(const Path& path, std::initializer_list<const char*> patterns);  // Of its file name.
 bool has_weights_extension(const Path& path);
 bool is_log_file(const Path& path);
+bool is_result_file(const Path& path);  // An evaluation may write it into a finished checkpoint.
 // Whether step-5/NAME is a part of step 5, as `optimizer` is, and not a step of a run that is named step-5.
 bool is_part_name(const std::string& name);
 bool has_temporary_name(const Path& path);

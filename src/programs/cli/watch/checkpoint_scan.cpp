@@ -68,7 +68,8 @@ class Scanner {
       if (!is_checkpoint &&
           !std::any_of(std::filesystem::recursive_directory_iterator(path), {}, has_weights_extension))
         continue;
-      if (!is_part_name(path.filename())) return {};
+      if (!is_part_name(path.filename()) || parse_step(path.filename()).value_or(Step()).is_labeled)
+        return {};
       has_checkpoint |= is_checkpoint;
       names.insert(path.filename());
     }

@@ -15,6 +15,14 @@ Verdict require_file(bool is_present, std::string_view name) {
   return is_present ? Verdict() : Verdict{Verdict::kUnfinished, fmt::format("it lacks {}", name)};
 }
 
+// Results are part of the state only if the checkpoint has nothing else.
+FileFilter select_state_files(const CheckpointFiles& files, const Path& marker = {}) {
+  const auto is_state = [](const Path& path) { return !is_log_file(path) && !is_result_file(path); };
+  for (const auto& [path, entry] : files.entries)
+    if (path != marker && is_state(path)) return is_state;
+  return std::not_fn(is_log_file);
+}
+
 // A renamed checkpoint has its random state. A run's directory has only trainer_state.json.
 bool is_trainer_checkpoint(const Path& path) {
   return is_directory(path) && (matches_any_pattern(path, {"checkpoint-[0-9]*"}) ||
@@ -112,9 +120,10 @@ Verdict check_tracker(const Path& tracker_name, const CheckpointFiles& files) {
   const bool has_rank_count = files.count_files({"*.distcp", "*zero_pp_rank_*_optim_states.pt"}) > 0;
   // Only DeepSpeed's ranks may finish after the tracker's write, and their number is recorded.
   if (order == 0)
-    return check_write_order(files, directory / tracker_name, [](const Path& path) {
-      return !is_log_file(path) && !matches_any_pattern(path, {"*_states.pt", "zero_to_fp32.py"});
-    });
+    return check_write_order(
+        files, directory / tracker_name, [is_state = select_state_files(files)](const Path& path) {
+          return is_state(path) && !matches_any_pattern(path, {"*_states.pt", "zero_to_fp32.py"});
+        });
   if (order < 0 && has_rank_count) return {};
   if (order > 0) {
     const bool may_be_whole = !tag.empty() && has_rank_count && check_files(files).kind == Verdict::kWhole;
@@ -147,7 +156,7 @@ Layout create_marker_layout(const Path& marker) {
   return {.is_checkpoint = [marker](const Path& path) { return exists(path / marker); },
           .check_marker =
               [marker](const CheckpointFiles& files) {
-                return check_write_order(files, files.root / marker, std::not_fn(is_log_file));
+                return check_write_order(files, files.root / marker, select_state_files(files, marker));
               },
           .marker = marker};
 }
