@@ -38,10 +38,18 @@ and something in that document to get a contact. After a disk loss, it also fell
   directories have the version of each revocation. Introductions are not stored.
 - The store's copy of the document is verified like a peer's.
 
+## Changes that no introduction repairs
+
+The first guards compared two consecutive documents, one for each known case, and a tester passed them in six ways. Now a member's details record, for each peer, the last
+version that changed their link in a way that the member cannot learn over it. A link is usable if the member has reported that version and needs no restart. `fleet apply`
+refuses a document that takes a member's last usable link. A member that has none blocks nothing, so a forced change can be reverted. A report of each running link was not
+built, because 0.5.0 sends none.
+
 ## What remains
 
 - A node that has lost both directories after its own rotation needs `--restore-key`. Accepting its first key would undo the rotation.
 - The fleet key cannot be rotated over the links, retired keys verify relayed manifests, and two stolen station keys can cause an eviction. None was attempted here.
+- The guard counts every station as a link of a satellite, whatever the plan says, and no crosslink.
 - A switch to or from `plain-ltp` or `tcp`, and a rename on a gateway, need a restart.
 - `drain --wait` does not return during an archive outage, which a tester reported. That is intended: until the log has the drain, streams would wait for the stopped
   station. The manual had omitted that condition.

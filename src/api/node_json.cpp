@@ -34,6 +34,10 @@ Json describe_node_state(const FleetView& fleet, NodeId node, const NodeSummary*
   if (summary->fleet_version) document["fleet_version"] = get_fleet_version_number(*summary->fleet_version);
   if (!summary->key_proposal.empty()) document["key_proposal"] = format_hex(summary->key_proposal);
   for (const KeyId& id : summary->payload_key_ids) document["payload_key_ids"].push_back(format_hex(id));
+  if (summary->follows_introduced_links) document["follows_introduced_links"] = true;
+  if (std::ranges::any_of(summary->problems,
+                          [](const ProblemGroup& group) { return group.kind == "restart_required"; }))
+    document["needs_restart"] = true;
   document["report_time"] = summary->update_time;
   document["version"] = summary->version.empty() ? Json() : Json(summary->version);
   document["key_id"] = summary->version.empty() ? Json() : Json(format_hex(summary->key_id));

@@ -237,3 +237,48 @@ def test_gateway_without_the_payload_key_keeps_the_push_and_names_the_remedy(fle
     fleet.processes["archive-1"].send_signal(signal.SIGHUP)
     assert read_published_file(fleet, push) == b"content"
     wait_until(lambda: "publication_blocked" not in fleet.list_problem_kinds())
+
+
+without_payload_key = pytest.mark.parametrize("has_payload_key", [False])
+
+
+@requires_old_release
+@without_payload_key
+def test_old_satellite_without_the_payload_key_continues_until_its_upgrade(fleet):
+    pulled_contents = []
+
+    def transfer_both_ways():
+        content = os.urandom(300_000)
+        assert read_published_file(fleet, push_content(fleet, content)) == content
+        put_shard(fleet, content[::-1])
+        pulled_contents.append(content[::-1])
+        pull = request_pull(fleet, "shard")
+        wait_until(lambda: fleet.get_status(pull)["state"] == "visible")
+        assert read_inbox(fleet) == pulled_contents
+
+    fleet.start_nodes("sat-01", "gs-01")  # The satellite reads its key files only now.
+    fleet.run_tool("keygen")
+    fleet.upgrade_nodes("archive-1")
+    transfer_both_ways()
+    fleet.upgrade_nodes("gs-01")
+    transfer_both_ways()
+    assert check_encryption(fleet)["message"] == "stations can read the payloads of sat-01"
+    fleet.upgrade_nodes("sat-01")
+    wait_until(lambda: check_encryption(fleet)["result"] == "ok")
+    transfer_both_ways()
+
+
+@requires_old_release
+@without_payload_key
+def test_outdated_report_does_not_turn_off_the_encryption_of_pulls(fleet):
+    fleet.start_nodes("sat-01")
+    fleet.run_tool("keygen")
+    fleet.upgrade_nodes("archive-1", "gs-01")
+    wait_until(lambda: any(node.get("encrypts_payloads") is False for node in list_nodes(fleet)))
+    fleet.kill_nodes("sat-01")
+    content = os.urandom(300_000)
+    put_shard(fleet, content)
+    wait_for_station(fleet, request_pull(fleet, "shard"))
+    assert not any(find_on_station(fleet, list_samples(content)))
+    fleet.upgrade_nodes("sat-01")
+    wait_until(lambda: read_inbox(fleet) == [content])

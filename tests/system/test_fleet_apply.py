@@ -323,3 +323,15 @@ def test_satellite_of_the_previous_release_follows_a_rotation(tmp_path):
         cluster.publish_file("c")
     finally:
         cluster.kill_nodes(*cluster.processes)
+
+
+def test_satellite_without_a_fleet_key_catches_up_after_the_retirement_of_the_gateway_key(cluster):
+    cluster.kill_nodes("sat-01")
+    key_path = cluster.get_machine_directory("sat-01") / "keys/sat-01/fleet_key"
+    key_path.unlink()
+    apply_fleet(cluster, "--rotate")
+    wait_until(lambda: apply_fleet(cluster, "--force")["rotating"] == ["sat-01"])
+    cluster.start_nodes("sat-01")
+    cluster.publish_file("a")
+    wait_until(lambda: not apply_fleet(cluster)["rotating"])
+    assert not key_path.exists()

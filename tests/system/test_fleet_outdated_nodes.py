@@ -24,6 +24,26 @@ def list_stored_paths(cluster):
     return {path.name: path.parts[-4] for path in cluster.store.glob("objects/*/s/*/*")}
 
 
+def test_gateway_with_the_log_publishes_under_no_name_that_the_store_has_replaced(cluster):
+    cluster.add_table("archive-2", 22)
+    link = {"protocol": "tcp", "address": f"127.0.0.1:{find_free_port()}"}
+    for peer in ("gs-01", "archive-2"):
+        cluster.links += [link | {"from": peer, "to": "archive-1"}, link | {"from": "archive-1", "to": peer}]
+    cluster.write_cluster()
+    cluster.write_plan()
+    cluster.start_nodes(*cluster.tables)
+    for gateway in ("archive-1", "archive-2"):
+        cluster.run_command(gateway, "fleet", "apply")
+    cluster.run_command("sat-02", "wait", push_file(cluster, "sat-02", "a")["id"], "--timeout", 60)
+    wait_until(lambda: list(cluster.store.glob("fleet/*")))
+    first_documents = set(cluster.store.glob("fleet/*"))
+    cluster.rename_satellite("sat-02", "sat-b")
+    wait_until(lambda: not first_documents & set(cluster.store.glob("fleet/*")))
+    push_file(cluster, "sat-b", "b")
+    wait_until(lambda: "only after a restart" in str(cluster.run_json("archive-2", "status")))
+    assert list_stored_paths(cluster) == {"a": "sat-02"}
+
+
 @pytest.mark.parametrize("loses_keys", [False, True])
 def test_gateway_with_a_new_disk_and_its_first_files_publishes_under_no_former_name(cluster, loses_keys):
     cluster.start_fleet()
@@ -187,16 +207,39 @@ def test_traffic_weight_returns_to_one(cluster):
         assert apply_fleet(cluster)["changed"] == ["sat-01"]
 
 
-def test_apply_names_a_silent_station_that_would_know_no_gateway(cluster):
+@pytest.mark.parametrize("state", ["unreachable", "out_of_service"])
+def test_apply_names_a_silent_station_that_would_know_no_gateway(cluster, state):
     cluster.start_fleet()
+    if state == "out_of_service":
+        cluster.run_command("gs-01", "drain", "--wait")
     cluster.kill_nodes("gs-01")
-    wait_until(lambda: list_nodes(cluster)["gs-01"]["state"] == "unreachable")
+    wait_until(lambda: list_nodes(cluster)["gs-01"]["state"] == state)
     cluster.tables["archive-1"]["ground_address"] = cluster.add_forwarder(
         socket.SOCK_STREAM, "archive-1"
     ).address
     cluster.write_cluster()
     assert "gs-01 is silent" in read_refusal(cluster)
     assert apply_fleet(cluster, "--force")["changed"] == ["archive-1"]
+
+
+def test_last_link_changes_to_plain_ltp_only_after_the_restart_for_another(cluster):
+    cluster.add_table("gs-02", 12)
+    cluster.start_fleet()
+    paths = {node: cluster.get_data_directory(node) / "fleet_document" for node in ("sat-01", "gs-02")}
+    wait_until(lambda: all(path.exists() for path in paths.values()))
+    first_documents = {node: path.read_bytes() for node, path in paths.items()}
+    cluster.links = [{"from": "sat-01", "to": "gs-02", "protocol": "plain-ltp"}]
+    cluster.write_cluster()
+    apply_fleet(cluster)
+    wait_until(lambda: list_nodes(cluster)["sat-01"].get("needs_restart"))
+    cluster.links.append({"from": "sat-01", "to": "gs-01", "protocol": "plain-ltp"})
+    cluster.write_cluster()
+    assert "Restart sat-01 first" in read_refusal(cluster)
+    wait_until(lambda: all(path.read_bytes() != first_documents[node] for node, path in paths.items()))
+    cluster.kill_nodes(*paths)
+    cluster.start_nodes(*paths)
+    wait_until(lambda: not list_nodes(cluster)["sat-01"].get("needs_restart"))
+    assert apply_fleet(cluster)["changed"] == ["sat-01"]
 
 
 def test_refused_apply_leaves_no_change_behind(cluster):

@@ -40,6 +40,13 @@ bool is_renamed_in_store(ObjectStore& store, const AssignmentRequest& request, s
   return member != nullptr && (member->identity.is_removed || member->identity.name != request.name);
 }
 
+[[noreturn]] void throw_outdated_name(const AssignmentRequest& request) {
+  throw Error(ErrorCode::kUnavailable,
+              "the fleet has renamed, removed or added {} (id={}), so this archive node publishes for it "
+              "only after a restart",
+              request.name, request.node);
+}
+
 }  // namespace
 
 NodePublisher::NodePublisher(PublisherContext& context, const NodeConfig& orbital_node,
@@ -243,12 +250,8 @@ void NodePublisher::start_assignment() {
   const auto result = std::make_shared<AssignmentResult>();
   const auto assign_node = [this, request, result, is_outdated = has_outdated_name(),
                             fleet_version = context_.client.get_fleet_version()] {
-    if (is_outdated || is_renamed_in_store(context_.object_store, request, fleet_version)) {
-      throw Error(ErrorCode::kUnavailable,
-                  "the fleet has renamed, removed or added {} (id={}), so this archive node publishes for it "
-                  "only after a restart",
-                  request.name, request.node);
-    }
+    if (is_outdated || is_renamed_in_store(context_.object_store, request, fleet_version))
+      throw_outdated_name(request);
     *result = assign_log(context_.object_store, request);
   };
   submit_log_job(assign_node, [this, result] {
@@ -382,9 +385,14 @@ void NodePublisher::start_batch_job(IntentRecord intent) {
   const bool is_overdue = takeover_time_ && *takeover_time_ <= context_.environment.loop.get_time();
   const Takeover takeover = is_overdue ? Takeover::kAnyBatch : Takeover::kOwnBatch;
   auto cursors = intent.reopened_epoch > 0 ? cursors_ : decltype(cursors_)();
+  // A node takes a new name only when it starts, which begins a chain. So other batches need no check.
+  const std::uint64_t fleet_version =
+      is_assignable_ && intent.chain_update ? context_.client.get_fleet_version() : 0;
   submit_log_job(
-      [this, segment, takeover, position = position_, intent = std::move(intent),
-       cursors = std::move(cursors)]() mutable {
+      [this, segment, takeover, fleet_version, request = AssignmentRequest{node_.id, node_.name},
+       position = position_, intent = std::move(intent), cursors = std::move(cursors)]() mutable {
+        if (fleet_version > 0 && is_renamed_in_store(context_.object_store, request, fleet_version))
+          throw_outdated_name(request);
         if (intent.reopened_epoch > 0) reserve_stored_sequences(log_, std::move(cursors), intent);
         *segment =
             intent.is_empty() ? log_.read_batches(position, takeover) : log_.append_batch(position, intent);

@@ -40,7 +40,8 @@ struct NodeSummary {
   bool encrypts_pushes = false;       // From an orbital node: it knows a payload key.
   std::optional<std::uint64_t> fleet_version;  // 0 without a fleet document. Release 0.4.0 sends none.
   Bytes key_proposal;
-  std::vector<KeyId> payload_key_ids;  // From a gateway: those whose secrets it has.
+  std::vector<KeyId> payload_key_ids;     // From a gateway: those whose secrets it has.
+  bool follows_introduced_links = false;  // Release 0.5.0 takes links only from the fleet document.
   // The node that received the summary sets the remaining members.
   std::optional<Duration> clock_offset;  // Positive if the clock is ahead of the receiver's.
 
@@ -49,7 +50,7 @@ struct NodeSummary {
              pull_backlog_bytes, problems, version, key_id, growth_bytes_per_second, push_totals, is_draining,
              clock_offset, accepted_key_ids, public_keys_id, omitted_push_stations, omitted_pull_stations,
              payload_version, encrypts_pushes, kRetiredField<bool>, fleet_version, key_proposal,
-             payload_key_ids)
+             payload_key_ids, follows_introduced_links)
 };
 
 }  // namespace obt

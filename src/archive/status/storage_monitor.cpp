@@ -62,7 +62,8 @@ NodeSummary StorageMonitor::summarize_node() const {
           .fleet_version = context_.fleet_version,
           .key_proposal = context_.key_proposal,
           .payload_key_ids = context_.is_gateway(context_.self) ? context_.keys.list_payload_key_ids()
-                                                                : std::vector<KeyId>()};
+                                                                : std::vector<KeyId>(),
+          .follows_introduced_links = true};
 }
 
 PushTotals StorageMonitor::get_push_totals() const {

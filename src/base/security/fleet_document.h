@@ -63,9 +63,11 @@ struct MemberDetails {
       former_issued_key_ids;              // They may be stolen, and a backup of the key directory has them.
   std::vector<std::string> former_names;  // A plan file may still have them.
   std::uint64_t address_version = 0;  // Of the document that added it or changed its ground address, or 0.
+  // By peer, the last document that changed their link in a way that the member cannot learn over that link.
+  std::map<NodeId, std::uint64_t> link_versions;
 
   OBT_FIELDS(links, retired_keys, issued_key, revocation_version, rotation_state, rotation_version,
-             rotation_key, endorsements, former_issued_key_ids, former_names, address_version)
+             rotation_key, endorsements, former_issued_key_ids, former_names, address_version, link_versions)
 };
 
 // Signed parts stay encoded, so that their signatures survive the fields of a later release.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/security/link_guard.h"
+
 namespace obt {
 namespace {
 
@@ -13,14 +15,6 @@ bool contains_value(const std::vector<T>& values, const T& value) {
 template <typename T>
 void append_unique(std::vector<T>& values, const T& value) {
   if (!contains_value(values, value)) values.push_back(value);
-}
-
-std::set<NodeId> list_plain_link_ends(const std::vector<MemberLink>& links) {
-  std::set<NodeId> nodes;
-  for (const MemberLink& link : links) {
-    if (link.protocol == LinkProtocol::kPlainLtp) nodes.insert({link.from, link.to});
-  }
-  return nodes;
 }
 
 class FleetEditor {
@@ -40,6 +34,10 @@ class FleetEditor {
     for (const MemberIdentity& node : edit_.running_nodes) {
       if (previous_.members.empty() && !node.keys.empty())
         remove_unlisted_member(node, {.issued_key = node.keys.front()});
+    }
+    for (const NodeConfig& node : edit_.cluster.nodes) {
+      if (!edit_.ignores_lagging_nodes)
+        check_link_survives(previous_, result_.document, node.id, get_report(node.id));
     }
     FleetHeader& header = result_.document.header;
     if (edit_.payload_key && edit_.payload_key != header.payload_key) replace_payload_key(header);
@@ -71,7 +69,8 @@ class FleetEditor {
   }
 
   // A node that has missed a key catches up from its peer's introduction. That interrupts the routes
-  // through that node, and a node of 0.5.0 takes none from an LTP relay.
+  // through that node. A node of 0.5.0 takes none from an LTP relay or over TCP, and asks for none before
+  // its first document.
   void find_dependent_nodes() {
     for (const NodeConfig& node : edit_.cluster.nodes) {
       const KeyReport report = get_report(node.id);
@@ -79,7 +78,11 @@ class FleetEditor {
       const bool may_need_relays = node.role == Role::kOrbital && edit_.cluster.has_crosslinks();
       const bool has_ltp_relay = std::ranges::any_of(
           links_[node.id], [](const MemberLink& link) { return link.relay_engine_id.has_value(); });
-      if (!edit_.ignores_lagging_nodes && ((may_need_relays && !report.is_out_of_service) || has_ltp_relay))
+      const bool may_never_ask = !report.fleet_version || (report.may_run_old_release && version == 0);
+      const bool may_need_tcp = report.may_run_old_release && node.role == Role::kStation;
+      if (!edit_.ignores_lagging_nodes &&
+          (((may_need_relays || may_never_ask) && !report.is_out_of_service) || has_ltp_relay ||
+           may_need_tcp))
         dependent_nodes_.emplace(version, node.name);
     }
   }
@@ -112,7 +115,6 @@ class FleetEditor {
       throw Error(ErrorCode::kNotFound,
                   "the key directory has no secret_keys for {}; create it with `obt keygen`", node.name);
     }
-    if (!is_new) check_transports(node, *previous);
     if (previous != nullptr && previous->identity.name != node.name)
       append_unique(member.details.former_names, previous->identity.name);
     const auto get_ground_address = [](const auto& settings) {
@@ -137,6 +139,7 @@ class FleetEditor {
                        node.traffic_weight,
                        member.identity.details_digest};
     member.details.links = links_[node.id];
+    if (!is_new) record_link_changes(previous_, get_report(node.id), version_, member);
     for (const KeyPair& key : issued.keys) {
       if (node.role == Role::kArchive)
         append_unique(member.details.endorsements, endorse_fleet_key(fleet_key_.get_public_key(), key));
@@ -162,23 +165,6 @@ class FleetEditor {
       return;
     member.identity.keys = running->keys;
     member.details.issued_key = running->keys.front();
-  }
-
-  // A node switches a link to or from plain-ltp only when it starts.
-  void check_transports(const NodeConfig& node, const FleetMember& previous) {
-    const std::set<NodeId> previous_ends = list_plain_link_ends(previous.details.links);
-    const std::set<NodeId> ends = list_plain_link_ends(links_[node.id]);
-    if (node.role != Role::kOrbital || edit_.ignores_lagging_nodes || ends == previous_ends ||
-        std::ranges::any_of(edit_.cluster.list_nodes(Role::kStation), [&](NodeId station) {
-          return ends.contains(station) == previous_ends.contains(station);
-        }))
-      return;
-    throw Error(
-        ErrorCode::kInvalidArgument,
-        "every link of {0} would change to or from plain-ltp, which cuts it off until it restarts, so "
-        "nothing was applied. Change one link at a time, and restart both of its nodes; or if you can "
-        "restart {0} without a link, add --force",
-        node.name);
   }
 
   void apply_issued_keys(const NodeConfig& node, const IssuedKeys& issued, FleetMember& member) const {

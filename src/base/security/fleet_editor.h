@@ -19,6 +19,9 @@ struct KeyReport {
   std::optional<std::uint64_t> fleet_version;
   std::vector<KeyId> key_ids;  // The active key first.
   std::optional<KeyProposal> proposal;
+  bool is_silent = false;
+  bool needs_restart = false;        // To apply its fleet_version.
+  bool may_run_old_release = false;  // 0.5.0, which takes no links and no `transmit` from an introduction.
 };
 
 struct FleetEdit {

@@ -55,14 +55,22 @@ std::vector<MemberIdentity> parse_running_nodes(const Json& fleet) {
 }
 
 // The API shows only the numbers of versions.
-std::map<NodeId, KeyReport> parse_key_reports(const ClusterConfig& cluster, const Json& nodes) {
+std::map<NodeId, KeyReport> parse_key_reports(const ClientSession& session, const Json& nodes) {
   std::map<std::string, NodeId> ids;
-  for (const NodeConfig& node : cluster.nodes) ids.emplace(node.name, node.id);
   std::map<NodeId, KeyReport> reports;
+  for (const NodeConfig& node : session.cluster.nodes) {
+    ids.emplace(node.name, node.id);
+    reports[node.id].may_run_old_release = true;
+  }
   for (const Json& node : nodes) {
     if (!ids.contains(node["name"])) continue;
     KeyReport& report = reports[ids.at(node["name"])];
     report.is_out_of_service = node["state"] == "out_of_service";
+    // A station sees no other station, and out_of_service hides whether a node is reachable.
+    report.is_silent =
+        session.node.role == Role::kArchive && node["state"] != "in_service" && node["state"] != "draining";
+    report.needs_restart = node.value("needs_restart", false);
+    report.may_run_old_release = !node.value("follows_introduced_links", false);
     if (!node.contains("fleet_version")) continue;
     const auto number = node["fleet_version"].get<std::uint64_t>();
     report.fleet_version = number == 0 ? 0 : ((number + 1) << kFleetVersionTagBits) - 1;
@@ -181,34 +189,6 @@ void check_removed_nodes_are_idle(ClientSession& session, const FleetRevision& r
   }
 }
 
-// A station behind a NAT learns a new address only from a gateway whose address it has.
-void check_stations_reach_a_gateway(const FleetDocument& previous, const FleetDocument& document,
-                                    const Json& nodes) {
-  const auto find_oldest_address = [](const FleetDocument& fleet) {
-    std::uint64_t version = UINT64_MAX;
-    for (const auto& [id, member] : fleet.members) {
-      if (member->identity.role == Role::kArchive && !member->identity.is_removed)
-        version = std::min(version, member->details.address_version);
-    }
-    return get_fleet_version_number(version);
-  };
-  const std::uint64_t required_version = find_oldest_address(document);
-  if (required_version <= find_oldest_address(previous)) return;
-  for (const auto& [id, member] : document.members) {
-    const std::string& name = member->identity.name;
-    const auto node = std::ranges::find_if(nodes, [&](const Json& entry) { return entry["name"] == name; });
-    if (member->identity.role != Role::kStation || member->identity.is_removed || node == nodes.end() ||
-        ((*node)["state"] != "unreachable" && (*node)["state"] != "unknown") ||
-        node->value("fleet_version", 0U) >= required_version)
-      continue;
-    throw Error(
-        ErrorCode::kInvalidArgument,
-        "{0} is silent, and would know the address of no archive node, so nothing was applied. If it is "
-        "behind a NAT, apply with --node {0} first; otherwise add --force",
-        name);
-  }
-}
-
 void check_balancing_is_possible(const ClientSession& session) {
   if (session.node.role != Role::kArchive) throw UsageError("--balance needs --node to name an archive node");
   for (const NodeConfig& node : session.cluster.nodes) {
@@ -252,7 +232,7 @@ ExitStatus run_fleet_apply(ClientSession& session, const FleetApplyOptions& opti
   }
   FleetEdit edit{.cluster = cluster,
                  .read_issued_keys = std::bind_front(read_issued_keys, std::cref(cluster)),
-                 .reports = parse_key_reports(cluster, nodes),
+                 .reports = parse_key_reports(session, nodes),
                  .running_nodes = parse_running_nodes(fleet),
                  .requests_new_keys = options.should_rotate,
                  .ignores_lagging_nodes = options.is_forced,
@@ -264,11 +244,7 @@ ExitStatus run_fleet_apply(ClientSession& session, const FleetApplyOptions& opti
     edit.replaced_nodes.insert(cluster.get_node(name).id);
   const FleetRevision revision = revise_fleet_document(previous, edit, fleet_key);
   check_removals_are_named(revision, options.removed_names);
-  if (!options.is_forced) {
-    check_removed_nodes_are_idle(session, revision, nodes);
-    if (session.node.role == Role::kArchive)
-      check_stations_reach_a_gateway(previous, revision.document, nodes);
-  }
+  if (!options.is_forced) check_removed_nodes_are_idle(session, revision, nodes);
   load_revision(session, revision.document);
   const bool is_new = revision.document.header.version != previous.header.version ||
                       fleet["version"] != get_fleet_version_number(previous.header.version);

@@ -25,6 +25,10 @@ class FleetDocumentTest : public testing::Test {
     return revision;
   }
 
+  void expect_refusal(const std::string& text) {
+    EXPECT_THAT([&] { revise_document(); }, ThrowsMessage<Error>(HasSubstr(text)));
+  }
+
   KeyPair get_issued_key(NodeId node) {
     return create_seeded_key_set(node, key_seeds[node]).own_keys.front();
   }
@@ -186,6 +190,71 @@ TEST_F(FleetDocumentTest, OnlyLinkOfASatelliteChangesItsTransportOnlyByForce) {
   EXPECT_THAT(revise_document().changed_names, ElementsAre("sat"));
 }
 
+TEST_F(FleetDocumentTest, LastLinkChangesOnlyAfterTheSatelliteUsesAnother) {
+  cluster.nodes.push_back({"gs-2", 4, Role::kStation});
+  for (const bool removes_station : {false, true}) {
+    const ClusterConfig first_cluster = cluster;
+    const FleetDocument first_document = document;
+    edit.reports.clear();
+    cluster.links = {{kSatellite, 4, "", LinkProtocol::kPlainLtp}};
+    revise_document();
+    if (removes_station) {
+      cluster.nodes.erase(cluster.nodes.begin() + 1);
+    } else {
+      cluster.links.push_back({kSatellite, kStation, "", LinkProtocol::kPlainLtp});
+    }
+    expect_refusal("every link of sat");
+    edit.reports[kSatellite] = {.fleet_version = document.header.version, .needs_restart = true};
+    expect_refusal("Restart sat first");
+    edit.reports[kSatellite].needs_restart = false;
+    EXPECT_NO_THROW(revise_document());
+    cluster = first_cluster;
+    document = first_document;
+  }
+}
+
+TEST_F(FleetDocumentTest, SatelliteChangesListenOnlyBehindAnotherAddressAndAForcedChangeCanBeReverted) {
+  cluster.nodes[0].listen = "a:1";
+  expect_refusal("space_address");
+  cluster.nodes[0].space_address = "modem:1";
+  revise_document();
+  cluster.nodes[0].space_address.clear();
+  cluster.nodes[0].listen = "a:2";
+  edit.ignores_lagging_nodes = true;
+  revise_document();
+  edit.ignores_lagging_nodes = false;
+  cluster.nodes[0].listen = "a:1";
+  EXPECT_THAT(revise_document().changed_names, ElementsAre("sat"));
+}
+
+TEST_F(FleetDocumentTest, SatelliteOfTheOldReleaseKeepsItsLinkAndItsPlans) {
+  cluster.nodes[0].transmit = TransmitPolicy::kPlanned;
+  revise_document();
+  edit.reports[kSatellite] = {.fleet_version = document.header.version, .may_run_old_release = true};
+  for (const LinkConfig& link : {LinkConfig{kSatellite, kStation, "modem:1"},
+                                 LinkConfig{kStation, kSatellite, "", LinkProtocol::kLtp}}) {
+    cluster.links = {link};
+    expect_refusal("upgrade it");
+  }
+  cluster.links.clear();
+  cluster.nodes[0].transmit = TransmitPolicy::kAlways;
+  expect_refusal("upgrade it");
+  edit.reports[kSatellite].may_run_old_release = false;
+  cluster.links = {{kSatellite, kStation, "modem:1"}};
+  EXPECT_THAT(revise_document().changed_names, ElementsAre("sat"));
+}
+
+TEST_F(FleetDocumentTest, SilentStationKeepsTheAddressOfAGateway) {
+  edit.reports[kStation] = {.fleet_version = document.header.version, .is_silent = true};
+  cluster.links = {{kStation, kGateway, "nat:1"}};
+  expect_refusal("gs is silent");
+  cluster.links.clear();
+  cluster.nodes[2].listen = "a:1";
+  expect_refusal("gs is silent");
+  edit.reports[kStation].is_silent = false;
+  EXPECT_THAT(revise_document().changed_names, ElementsAre("archive"));
+}
+
 TEST_F(FleetDocumentTest, RoleCannotChange) {
   cluster.nodes[1].role = Role::kArchive;
   EXPECT_THAT([&] { revise_document(); }, ThrowsMessage<Error>(HasSubstr("a new id")));
@@ -215,6 +284,10 @@ TEST_F(FleetDocumentTest, ProposalNeedsTheMembersOwnSignature) {
 
 TEST_F(FleetDocumentTest, ActivationWaitsForANodeThatCouldNotCatchUp) {
   stage_station_key();
+  edit.reports[kSatellite].fleet_version.reset();
+  EXPECT_THAT(revise_document().lagging_names, ElementsAre("sat"));
+  edit.reports[kSatellite] = {.fleet_version = 0, .may_run_old_release = true};
+  EXPECT_THAT(revise_document().lagging_names, ElementsAre("sat"));
   edit.reports[kSatellite].fleet_version = 1 << kFleetVersionTagBits;
   cluster.crosslink_plan = "crosslinks.csv";
   EXPECT_THAT(revise_document().lagging_names, ElementsAre("sat"));

@@ -212,6 +212,21 @@ TEST_F(MembershipTest, GeneratedKeySurvivesAnyFaultOfOneCopy) {
   expect_key(membership);
 }
 
+TEST_F(MembershipTest, ReloadRefillsAReplacedKeyDirectoryAlsoDuringASynchronization) {
+  requests_new_keys = true;
+  Membership membership = open_membership(kSatellite);
+  membership.set_document(apply_cluster(), random);
+  const MembershipCopies outdated_copies = membership.prepare_synchronization()();
+  disk.remove_path("/keys-1");
+  disk.create_directory("/keys-1");
+  membership.set_file_keys(create_seeded_key_set(kSatellite));
+  membership.finish_synchronization(outdated_copies, random);
+  while (membership.prepare_synchronization()) synchronize_copies(membership);
+  disk.remove_path("/data-1");
+  EXPECT_EQ(open_membership(kSatellite).find_key_proposal().value().key,
+            membership.find_key_proposal().value().key);
+}
+
 TEST_F(MembershipTest, UnreadableFilesAreAwaitedAndNeverReplaced) {
   requests_new_keys = true;
   Membership membership = open_membership(kSatellite);

@@ -17,6 +17,12 @@ void Membership::set_file_keys(KeySet file_keys) {
     introduced_identities_.clear();
     introduced_members_.clear();
   }
+  // The operator may have replaced the whole directory.
+  if (get_version() > 0) {
+    copies_.keys.state.reset();
+    copies_.keys.document.reset();
+    ++copies_.keys.reload_count;
+  }
   merge_copies();
 }
 
@@ -209,6 +215,7 @@ bool Membership::finish_synchronization(MembershipCopies copies, RandomSource& r
   const auto describe_knowledge = [this] { return std::tuple(state_, document_, has_lost_document()); };
   const auto previous = describe_knowledge();
   const bool were_copies_read = are_copies_read();
+  if (copies.keys.reload_count != copies_.keys.reload_count) copies.keys = copies_.keys;
   copies_ = std::move(copies);
   if (!were_copies_read) merge_copies();
   generate_requested_key(random);

@@ -26,7 +26,8 @@ struct MembershipCopy {
   std::optional<MembershipState> state;
   SharedFleetDocument document;
   bool is_state_damaged = false;
-  std::optional<Error> error;  // Of the last synchronize_files().
+  std::uint64_t reload_count = 0;  // How often the content has been unset, to read the files again.
+  std::optional<Error> error;      // Of the last synchronize_files().
 
   bool is_read() const { return state && document; }
   // Reads each file that has not been read, and writes each other whose content differs. So a file that
