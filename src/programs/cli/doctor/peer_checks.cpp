@@ -66,16 +66,20 @@ std::vector<Finding> check_peers(const ClusterConfig& cluster, const NodeConfig&
 std::optional<Finding> check_encryption(const NodeReplies& replies) {
   std::size_t report_count = 0;
   std::vector<std::string> names;
+  std::vector<std::string> plaintext_names;  // Without the key, release 0.5.0 pushes unencrypted.
   for (const Json& report : replies.status.value("nodes", Json::array())) {
     if (!report.contains("encrypts_payloads") || report["state"] == "out_of_service") continue;
     ++report_count;
-    if (report["encrypts_payloads"] == false) names.push_back(report["name"]);
+    if (report["encrypts_payloads"] == false)
+      (report.contains("follows_introduced_links") ? names : plaintext_names).push_back(report["name"]);
   }
   if (report_count == 0) return std::nullopt;
-  if (names.empty())
+  if (names.empty() && plaintext_names.empty())
     return Finding{"encryption", kOk, "every orbital node that has reported encrypts its payloads"};
   return Finding{"encryption", kWarning,
-                 fmt::format("{} cannot push without the payload key", fmt::join(names, ", ")),
+                 plaintext_names.empty()
+                     ? fmt::format("{} cannot push without the payload key", fmt::join(names, ", "))
+                     : fmt::format("stations can read the payloads of {}", fmt::join(plaintext_names, ", ")),
                  "Run obt keygen where all keys are, reload the archive nodes with their new key files, and "
                  "run obt fleet apply."};
 }
