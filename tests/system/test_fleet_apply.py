@@ -141,6 +141,14 @@ def test_gateway_is_added_and_the_first_one_removed(cluster):
     apply_fleet(cluster)
     cluster.start_nodes("archive-2")
     wait_until(lambda: not list_outdated_nodes(cluster))
+    # The apply goes by the reports that archive-2 has, which may arrive later.
+    wait_until(
+        lambda: all(
+            node.get("fleet_version") == 2
+            for node in cluster.run_json("archive-2", "status")["nodes"]
+            if node["role"] == "station"
+        )
+    )
     remove_node(cluster, "archive-1")
     assert cluster.run_json("archive-2", "fleet", "apply", "--remove", "archive-1")["removed"] == [
         "archive-1"
