@@ -127,10 +127,12 @@ std::string record_detachment(MirrorLocation location, const ArchiveConfig& conf
     const bool is_that_mirror = state.attachment_id == primary_state.attachment_id ||
                                 primary_state.role == kDamaged ||
                                 (state.is_following() && state.has_peer(config));
-    const std::optional<std::string> foreign_key =
-        state.is_following() && is_that_mirror && !is_forced
-            ? find_foreign_record(primary, *mirror, /*uses_threads=*/false)
-            : std::nullopt;
+    std::optional<std::string> foreign_key;
+    if (state.is_following() && is_that_mirror && !is_forced) {
+      foreign_key = find_foreign_record(primary, *mirror, /*uses_threads=*/false);
+      if (!foreign_key && followed == FollowedPrimary::kOwnStore)
+        foreign_key = find_lost_key(primary, *mirror);
+    }
     if (foreign_key) {
       refusal = make_better_mirror_error(config, *mirror, *foreign_key);
     } else {

@@ -13,4 +13,8 @@ std::uint64_t find_log_end(ObjectStore& store, const std::string& log_key, const
 // stores meanwhile. It lists each log, and reads only its last record.
 std::optional<std::string> find_foreign_record(ObjectStore& primary, ObjectStore& mirror, bool uses_threads);
 
+// Returns the key of a log record that is intact only in `mirror`, or of an undeleted file that only `mirror`
+// has. It reads every record of both stores.
+std::optional<std::string> find_lost_key(ObjectStore& primary, ObjectStore& mirror);
+
 }  // namespace obt

@@ -1,5 +1,5 @@
 // The part of StoreMirror that finds and copies what the mirror once had. It checks that each record and
-// object exists and that each file has its length, but hashes only what it copies.
+// object exists and that each file and payload has its length, but hashes only what it copies.
 #include <ranges>
 
 #include "archive/backup/shard_copy.h"
@@ -8,6 +8,7 @@
 #include "archive/publication/publication_log.h"
 #include "archive/shards/shard_locations.h"
 #include "archive/shards/shard_names.h"
+#include "archive/shards/shard_versions.h"
 #include "archive/status/status_text.h"
 #include "base/core/deferred_error.h"
 
@@ -26,6 +27,32 @@ bool has_whole_file(ObjectStore& store, const std::string& key, const Content& c
     if (is_data_lost(error) || error.get_code() == ErrorCode::kInvalidArgument) return false;
     throw;
   }
+}
+
+// By the payload's digest. A location has no size, so they come from the puts and their recompressions.
+std::map<Sha256Digest, std::uint64_t> read_payload_sizes(const StoreCopier& copier, ObjectStore& store) {
+  KeyList keys = store.list_descendants(kShardRecompressedKey, 1);
+  for (const auto& [name_hash, versions] : list_all_versions(store)) {
+    for (const auto& [version, records] : versions) {
+      if (records.has_put) keys.push_back(format_version_key(name_hash, version, kPutRecordSuffix));
+    }
+  }
+  std::mutex mutex;
+  std::map<Sha256Digest, std::uint64_t> sizes;
+  copier.visit_in_parallel(keys, kRecordThreadCount, [&](const std::string& key) {
+    const Content content = key.ends_with(kPutRecordSuffix)
+                                ? load_intact_record<ShardEntry>(store, key).value_or(ShardEntry()).content
+                                : load_intact_record<Content>(store, key).value_or(Content());
+    const std::scoped_lock lock(mutex);
+    sizes[content.payload_sha256] = content.payload_bytes;
+  });
+  return sizes;
+}
+
+bool has_whole_payload(ObjectStore& store, const LocationRecord& location, std::uint64_t size_bytes) {
+  const std::uint64_t segment_count = (size_bytes + kMinimumSegmentBytes - 1) / kMinimumSegmentBytes;
+  return has_whole_file(store, location.payload_key, {.size_bytes = size_bytes}) &&
+         has_whole_file(store, location.hash_chain_key, {.size_bytes = segment_count * sizeof(HashState)});
 }
 
 }  // namespace
@@ -127,17 +154,21 @@ void StoreMirror::repair_shards() {
   const std::shared_lock staging_lock(staging_mutex_);
   StoreCopier copier(primary_, mirror_, /*trusts_destination=*/false, create_copier().get_options());
   const LocationKeys locations = list_all_locations(mirror_);
+  const std::map<Sha256Digest, std::uint64_t> sizes = read_payload_sizes(copier, mirror_);
   KeyList location_keys;
   for (const KeyList& keys : std::views::values(locations)) location_keys.push_back(keys.front());
   std::mutex mutex;
   std::vector<Sha256Digest> lost_digests;
   copier.visit_in_parallel(location_keys, kRecordThreadCount, [&](const std::string& key) {
     const std::optional<LocationRecord> location = load_intact_record<LocationRecord>(mirror_, key);
-    if (location && (location->is_inline() || (copied_keys.contains(location->payload_key) &&
-                                               copied_keys.contains(location->hash_chain_key))))
+    if (location && location->is_inline()) return;
+    const Sha256Digest digest = parse_digest(parse_revision_name(Path(key).filename())->digest);
+    if (location && copied_keys.contains(location->payload_key) &&
+        copied_keys.contains(location->hash_chain_key) &&
+        (!sizes.contains(digest) || has_whole_payload(mirror_, *location, sizes.at(digest))))
       return;
     const std::scoped_lock lock(mutex);
-    lost_digests.push_back(parse_digest(parse_revision_name(Path(key).filename())->digest));
+    lost_digests.push_back(digest);
   });
   copy_shard_names(copier, {}, LostShardPolicy::kIgnore, lost_digests);
   throw_first_error(copier.take_result());

@@ -12,6 +12,7 @@
 #include "archive/recovery/archive_identity.h"
 #include "archive/shards/shard_records.h"
 #include "archive/status/status_text.h"
+#include "base/platform/system_random.h"
 #include "format/manifest/base_key.h"
 
 namespace obt {
@@ -115,14 +116,42 @@ void StoreMirror::record_primary_inode(const MirrorState& state) {
   if (next_state != state) states_.append_state(mirror_, next_state);
 }
 
+// Gateways may reach one bucket by different endpoints, but a replica may have its name too. Only the bucket
+// itself shows a new record at once.
+void StoreMirror::check_primary_endpoint(const std::string& endpoint) {
+  if (endpoint == environment_.config.endpoint || !primary_.is_remote()) return;
+  std::unique_lock lock(mutex_);
+  if (endpoint == verified_endpoint_) return;
+  lock.unlock();
+  ArchiveConfig config = environment_.config;
+  config.endpoint = endpoint;
+  std::string cause = "which is another bucket";
+  try {
+    SystemRandom random;
+    const auto store = open_object_store(config, environment_.gateway_name, environment_.file_system, random);
+    if (is_same_store(*store, primary_.get_unguarded_store())) {
+      lock.lock();
+      verified_endpoint_ = endpoint;
+      return;
+    }
+  } catch (const Error& error) {
+    cause = fmt::format("which cannot be compared with this store ({})", error.what());
+  }
+  throw Error(ErrorCode::kUnavailable,
+              "it follows {} at {}, {}; if this store replaces that, run `obt archive format`", config.store,
+              endpoint, cause);
+}
+
 MirrorState StoreMirror::check_role() {
   MirrorState state = read_state();
   if (state.is_following() && state.attachment_id == environment_.attachment_id) {
-    // A snapshot of the primary has its attachment_id. Gateways may reach one store by different endpoints.
+    // A snapshot of the primary has its attachment_id.
     const bool has_same_path = state.peer_store == environment_.config.store;
     if (has_same_path &&
-        state.has_primary_inode(read_store_inode(environment_.config, environment_.file_system)))
+        state.has_primary_inode(read_store_inode(environment_.config, environment_.file_system))) {
+      check_primary_endpoint(state.peer_endpoint);
       return state;
+    }
     throw Error(ErrorCode::kUnavailable,
                 "it follows {}{}; if this store replaces that, run `obt archive format`",
                 has_same_path ? "another directory at the path " : "", state.peer_store);

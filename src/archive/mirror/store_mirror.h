@@ -57,7 +57,7 @@ class StoreMirror {
   MirrorState read_state() { return states_.read_state(mirror_); }
   MirrorState check_state();  // Throws unless the mirror follows this primary. It includes check_history().
   // Throws kAlreadyExists if the mirror has a foreign record. It compares the stores only at first, after an
-  // interruption and after expire_foreign_record().
+  // interruption, and after expire_foreign_record() or expire_history_check().
   void check_history();
   void record_primary_inode(const MirrorState& state);  // If the attachment has not.
   void change_role(const MirrorState& state, MirrorRole role);
@@ -92,6 +92,7 @@ class StoreMirror {
   void cancel_copies();      // Running and later calls throw.
   bool has_missing_files();  // Whether copy_returned_files() has any to look for.
   void expire_foreign_record() { is_foreign_record_expired_ = true; }
+  void expire_history_check() { is_history_checked_ = false; }
   // How often the mirror has been unreadable or behind an earlier position, and so may have lost anything.
   std::uint64_t get_interruption_count() const { return interruption_count_; }
   const ArchiveConfig& get_config() const { return environment_.config; }
@@ -118,6 +119,7 @@ class StoreMirror {
   std::map<std::string, Manifest> list_published_files(const std::string& node_name,
                                                        const UnwrittenRecords& commits);
   MirrorState check_role();
+  void check_primary_endpoint(const std::string& endpoint);
   void record_interruption();
   StoreCopier create_copier();
   LogState& get_log_state(const std::string& log_key);
@@ -171,7 +173,8 @@ class StoreMirror {
 
   std::mutex mutex_;  // Guards the remaining members.
   std::map<std::string, LogState> logs_;
-  std::optional<CopyCursor> cursor_;  // Of the last copy_store(), by any gateway.
+  std::string verified_endpoint_ = environment_.config.endpoint;  // It serves the primary.
+  std::optional<CopyCursor> cursor_;                              // Of the last copy_store(), by any gateway.
   std::uint64_t copied_epoch_ = 0;
   std::set<Sha256Digest> copied_payload_digests_;
   std::map<std::string, std::pair<std::string, Manifest>> missing_files_;  // With their node names, by key.

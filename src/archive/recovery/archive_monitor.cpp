@@ -31,6 +31,12 @@ struct MoveRecord {
 
 Receipt create_epoch_receipt(std::uint64_t epoch) { return {kDeletionLogKey, {.epoch = epoch}}; }
 
+// Two servers may have a bucket of the same name. A move between two endpoints of one bucket stops no
+// gateway.
+std::string format_store_location(const ArchiveConfig& config) {
+  return config.endpoint.empty() ? config.store : fmt::format("{} at {}", config.store, config.endpoint);
+}
+
 }  // namespace
 
 ArchiveMonitor::ArchiveMonitor(NodeContext& context, GuardedStore& store, StoreMigration migrate_store)
@@ -92,7 +98,8 @@ void ArchiveMonitor::accept_store(EventLoop::Completion completion) {
 ArchiveMonitor::Probe ArchiveMonitor::create_probe() {
   const std::optional<std::uint64_t>& configured_id = context_.cluster.archive.id;
   Probe probe{.expected_ids = configured_id ? ArchiveIds{*configured_id} : memory_.ids,
-              .has_unlogged_move = !memory_.store.empty() && memory_.store != context_.cluster.archive.store,
+              .has_unlogged_move =
+                  !memory_.store.empty() && memory_.store != format_store_location(context_.cluster.archive),
               .is_store_accessible = !obstacle_};
   registry_.request_routine_verification();
   registry_.request_verification(create_epoch_receipt(memory_.epoch));
@@ -242,8 +249,9 @@ void ArchiveMonitor::handle_probe_result(Probe probe) {
       });
   probe.failed_receipts.resize(std::min(probe.failed_receipts.size(), kMaximumReceiptCount));
   has_found_primary_ = true;
-  const Memory memory{probe.store_ids, std::max(memory_.epoch, probe.epoch->number), probe.failed_receipts,
-                      probe.has_unlogged_move ? memory_.store : context_.cluster.archive.store};
+  const Memory memory{
+      probe.store_ids, std::max(memory_.epoch, probe.epoch->number), probe.failed_receipts,
+      probe.has_unlogged_move ? memory_.store : format_store_location(context_.cluster.archive)};
   if (std::exchange(memory_, memory) != memory) {
     put_node_record(context_.store, kMemoryRecord, memory_);
     context_.store.request_commit([] {});

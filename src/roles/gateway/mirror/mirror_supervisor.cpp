@@ -58,6 +58,11 @@ MirrorSupervisor::MirrorSupervisor(const RoleServices& services, std::shared_ptr
 
 void MirrorSupervisor::handle_tick(const std::function<MirrorRepairScope()>& get_repair_scope) {
   open_mirror();
+  if (mirror_ && !monitor_.has_current_store()) {
+    // The primary may return without its last puts, which have no receipts.
+    mirror_->expire_history_check();
+    last_poll_time_.reset();
+  }
   if (mirror_ && !poll_start_time_ && monitor_.has_current_store() && is_poll_due()) start_poll();
   if (mirror_ && last_poll_.mirror_state && !last_poll_.outage && can_write_mirror()) {
     if (!is_pass_running_ && is_coordinator()) start_pass();
