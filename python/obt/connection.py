@@ -58,12 +58,13 @@ def _create_tls_context(ca_bundle: str) -> ssl.SSLContext:
 class Connection:
     """One persistent connection, for one thread of one process."""
 
-    def __init__(self, endpoint: Endpoint) -> None:
+    def __init__(self, endpoint: Endpoint, has_timeout: bool = True) -> None:
         self.endpoint = endpoint
+        timeout_s = _SOCKET_TIMEOUT_S if has_timeout else None
         url = urllib.parse.urlsplit(endpoint.url)
         self._base_path = url.path
         if url.scheme == "http":
-            self._http = http.client.HTTPConnection(url.netloc, timeout=_SOCKET_TIMEOUT_S)
+            self._http = http.client.HTTPConnection(url.netloc, timeout=timeout_s)
             return
         # Like the program, it uses a proxy only to tunnel TLS.
         proxy_url = (
@@ -74,7 +75,7 @@ class Connection:
         )
         self._http = http.client.HTTPSConnection(
             (proxy or url).netloc.rpartition("@")[2],
-            timeout=_SOCKET_TIMEOUT_S,
+            timeout=timeout_s,
             context=_create_tls_context(endpoint.ca_bundle),
         )
         if proxy:

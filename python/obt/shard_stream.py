@@ -41,10 +41,11 @@ class Shard(NamedTuple):
 
 
 def list_shards(connection: Connection, prefix: str) -> list[Shard]:
-    """Waits for as many contacts as the listing takes."""
+    """Waits for as many contacts as the listing takes. The node answers only at its end."""
     for attempt_index in itertools.count():
         try:
-            page = connection.request_json("GET", "/v1/shards", prefix=prefix, wait=_NOTICE_DELAY_S)
+            with contextlib.closing(Connection(connection.endpoint, has_timeout=False)) as listing:
+                page = listing.request_json("GET", "/v1/shards", prefix=prefix, wait=_NOTICE_DELAY_S)
             break
         except ApiError as error:
             if error.status != http.HTTPStatus.SERVICE_UNAVAILABLE:

@@ -20,6 +20,7 @@ TOOLS = REPOSITORY / os.environ.get("OBT_CACHE_DIRECTORY", ".cache") / "tools"
 ENVIRONMENT = {
     "OBT_BINARY": str(REPOSITORY / "build/obt"),
     "OBT_SOURCE_DIRECTORY": str(REPOSITORY),
+    "OBT_7E0630B3_BINARY": str(TOOLS.parent / "old-release/7e0630b3"),
     "OBT_MINIO_BINARY": str(TOOLS / "minio-server/bin/minio"),
     "OBT_FRAMEWORKS_PYTHON": str(TOOLS / "frameworks/bin/python"),
 }

@@ -5,6 +5,7 @@ import json
 import random
 import shutil
 import textwrap
+import threading
 
 import obt
 import pytest
@@ -85,6 +86,19 @@ def test_stream_follows_any_position_within_its_limit(fleet, monkeypatch):
                     with stream.open_shard(*divmod(index, 12)) as path:
                         assert path.read_bytes() == (fleet.root / next(expected_shards).name).read_bytes()
                         assert count_inbox_bytes(fleet) <= prefetch_bytes
+
+
+def test_listing_may_exceed_the_timeout_of_other_requests(fleet, monkeypatch):
+    put_corpus(fleet, 2)
+    monkeypatch.setenv("OBT_BINARY", str(OBT))
+    monkeypatch.setattr("obt.connection._SOCKET_TIMEOUT_S", 0.1)
+    monkeypatch.setattr("obt.connection.RESTART_TIMEOUT_S", 0)
+    fleet.run_command("sat-01", "inhibit")
+    timer = threading.Timer(2, fleet.run_command, ("sat-01", "inhibit", "--cancel"))
+    timer.start()
+    connection = Connection(load_endpoint(obt.Client("sat-01", fleet.cluster_file)))
+    assert len(list_shards(connection, "corpus/")) == 2
+    timer.join()
 
 
 def test_stream_works_over_tls_with_a_restricted_token(tls_cluster, tmp_path, monkeypatch):  # noqa: F811
