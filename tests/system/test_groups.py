@@ -222,6 +222,43 @@ def test_late_higher_attempt_displaces_only_the_runs_that_it_continues(fleet):
     assert fleet.list_step() == ["d-6-0", "d-6-1"]
 
 
+def test_run_that_goes_on_after_a_fork_keeps_its_steps(fleet):
+    def push_fork_step(step):
+        fleet.push_member(step, 0, run="fork", node="sat-03", rank_count=1, attempt=1, lineage="fork,a")
+
+    fleet.push_steps(1, lineage="a")
+    push_fork_step(3)
+    assert fleet.prune_files("", 1) == ["a-1-0", "a-1-1"]
+    fleet.push_steps(2, lineage="a")  # Only its creation time is later.
+    fleet.push_member(4, 0, lineage="a")
+    assert fleet.prune_files("", 1) == []
+    fleet.push_member(4, 1, lineage="a")
+    fleet.push_steps(6, lineage="a")
+    assert fleet.prune_files("", 1) == ["a-2-0", "a-2-1", "a-4-0", "a-4-1"]
+    assert "3@fork and groups/g/6@a are" in fleet.run_failing_command("ls", "groups/g/latest")
+    push_fork_step(5)  # Now only the number of step 6 is higher, as after a move with undelivered steps.
+    assert fleet.prune_files("", 1) == ["fork-3-0"]
+    assert fleet.list_step() == ["fork-5-0"]
+    push_fork_step(7)
+    assert fleet.prune_files("", 1) == ["a-6-0", "a-6-1", "fork-5-0"]
+
+
+@pytest.mark.parametrize("has_lineage", [False, True])
+def test_prune_does_not_hide_that_runs_have_diverged(fleet, has_lineage):
+    def push_run(step, run, attempt, parent, node):
+        options = {"lineage": f"{run},{parent}"} if has_lineage else {}
+        fleet.push_member(step, 0, run=run, node=node, rank_count=1, attempt=attempt, **options)
+
+    for attempt, run in enumerate("abcd"):
+        push_run(attempt + 1, run, attempt, "aabc"[attempt], "sat-01")
+    push_run(9, "moved", 1, "a", "sat-02")
+    assert fleet.prune_files("", 1) == ["a-1-0"]
+    assert "4@d and groups/g/9@moved are" in fleet.run_failing_command("ls", "groups/g/latest")
+    fleet.run_command("archive-1", "rm", "groups/g/9@moved")
+    assert fleet.prune_files("", 1) == ["b-2-0", "c-3-0"]
+    assert fleet.list_step() == ["d-4-0"]
+
+
 def test_retention_counts_steps_and_survives_its_gateway(fleet):
     fleet.run_command("archive-1", "retention", "set", "--keep", 1)
     fleet.run_command("archive-2", "retention", "set", "groups/g", "--keep", 2)

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <semaphore>
 
+#include "archive/files/run_forks.h"
 #include "archive/status/status_text.h"
 #include "base/core/parallel_jobs.h"
 #include "base/security/stream_prefixes.h"
@@ -54,15 +55,28 @@ using SurplusVisitor = std::function<bool(const GroupStep& step, std::span<const
 // a higher attempt after the job has moved, and the moved job's run may be live.
 using Branch = std::set<std::string>;
 
-// Each run is in one branch, which is the first that continues it.
+// Each run is in one branch, which is the first that continues it. A run starts another branch if it may have
+// gone on after a fork, or if `latest` needs its label to detect diverged runs.
 std::vector<Branch> list_branches(HistoryRuns& runs) {
   std::vector<Branch> branches;
   std::set<std::string> unassigned_keys(runs.keys.begin(), runs.keys.end());
+  const std::set<std::string> evidence_keys = list_divergence_evidence(runs);
   for (const std::string& key : runs.keys) {
     if (!unassigned_keys.contains(key)) continue;
     Branch& branch = branches.emplace_back();
     for (const std::string& ancestor : runs.graph.list_ancestors(key)) {
       if (unassigned_keys.erase(ancestor) > 0) branch.insert(ancestor);
+    }
+    const GroupStep* newest_step = nullptr;
+    for (const GroupStep& step : runs.newest_complete_steps) {
+      const std::string run_key = format_run_key(step);
+      if (!branch.contains(run_key)) continue;
+      if (newest_step == nullptr) {
+        newest_step = &step;
+      } else if (run_key != key &&
+                 (evidence_keys.contains(run_key) || may_follow_descendant(step, *newest_step))) {
+        unassigned_keys.insert(branch.extract(run_key));
+      }
     }
   }
   return branches;
@@ -220,6 +234,8 @@ class RetentionScan {
                                     std::uint64_t) {
       if (members.empty() || !succession.has_successor(describe_checkpoint_file(step.members.front())))
         return true;
+      // The step may be incomplete, or have arrived since list_branches().
+      if (may_follow_descendant(step, kept_files.steps.front())) return true;
       for (const SurplusMember& member : select_deletable_members(step, members))
         expired_files.push_back(*member.file);
       if (expired_files.size() >= kMaximumExpiredBatchSize / 2)

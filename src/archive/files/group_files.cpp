@@ -3,6 +3,7 @@
 
 #include "archive/files/catalog_indexer.h"
 #include "archive/files/published_files.h"
+#include "archive/files/run_forks.h"
 
 namespace obt {
 namespace {
@@ -21,7 +22,10 @@ std::vector<GroupStep> select_latest_steps(HistoryRuns runs) {
   std::vector<std::string> keys;
   keys.reserve(steps.size());
   for (const GroupStep& step : steps) keys.push_back(format_run_key(step));
-  const std::vector<std::string> diverged_keys = runs.graph.list_diverged_runs(keys);
+  std::vector<std::string> diverged_keys = runs.graph.list_diverged_runs(keys);
+  for (const GroupStep& step : steps) {
+    if (has_overtaken_descendant(step, steps.front())) diverged_keys.push_back(format_run_key(step));
+  }
   std::erase_if(steps, [&](const GroupStep& step) {
     const std::string key = format_run_key(step);
     return key != keys.front() && std::ranges::count(diverged_keys, key) == 0;
