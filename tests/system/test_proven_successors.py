@@ -267,3 +267,15 @@ def test_directory_with_an_invalid_tar_archive_is_refused(archive_cluster, tmp_p
             )
             assert send_request(connection, "POST", f"{target}&directory=true", body, headers)[0] == 400
     assert archive_cluster.publish_file("next")["sequence"] == 1
+
+
+def test_backup_follows_truncated_lineages_through_pruned_steps(cluster, tmp_path):
+    start_without_mirror(cluster)
+    backup = tmp_path / "backup"
+    for step, (run, lineage) in enumerate([("a", "a"), ("b", "b,a"), ("c", "c,b"), ("d", "d,c")]):
+        push_step(cluster, "g", step, "--attempt", step, "--lineage", lineage, run=run)
+        cluster.run_command("archive-1", "prune", "--keep", 1)
+        if step in (0, 3):
+            copy_archive(cluster, backup)
+            assert has_step(backup, "g", step)
+    assert not find_file(backup, "g.0.*")

@@ -31,9 +31,20 @@ std::vector<CheckpointFile> ArchiveFileCopy::list_successor_candidates() const {
   for (const LoggedFile& file : std::views::join(std::views::values(logs_.files))) {
     if (file.checkpoint && !is_deleted(file)) files.push_back(*file.checkpoint);
   }
+  // Lineages are truncated, so only deleted steps may connect a candidate with the run of a kept file.
+  std::map<std::pair<std::string, std::string>, RunGraph> graphs;  // By group and history.
+  for (const CheckpointFile& file : files) {
+    if (file.member) graphs[{file.member->group, file.member->history_id}].add_member(file);
+  }
   std::erase_if(files, [this](const CheckpointFile& file) {
     return deletions_.contains(file.key) || errors_.contains(file.key);
   });
+  for (CheckpointFile& file : files) {
+    if (!file.member || file.member->rank != 0) continue;
+    const std::set<std::string>& ancestors =
+        graphs.at({file.member->group, file.member->history_id}).list_ancestors(format_run_key(file));
+    file.continued_runs.assign(ancestors.begin(), ancestors.end());
+  }
   return files;
 }
 
