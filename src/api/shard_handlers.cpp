@@ -7,6 +7,7 @@
 #include "api/upload_permit.h"
 #include "archive/shards/shard_deletion.h"
 #include "archive/shards/shard_recompression.h"
+#include "archive/shards/shard_versions.h"
 #include "base/core/parallel_jobs.h"
 #include "format/content/tar_unpacker.h"
 #include "format/manifest/restore_path.h"
@@ -96,9 +97,11 @@ HttpResponse list_deleted_shards(const ApiCall& call) {
   std::vector<ShardEntry> shards;
   std::vector<WallTime> deletion_times;
   ObjectStore& store = get_store(call);
+  std::set<std::string> tombstone_keys;  // delete_replaced_shards() repeats deletions.
   for (Retirement& deletion : list_shard_deletions(store)) {
     for (ShardEntry& shard : deletion.entries) {
       if (!shard.object.starts_with(prefix) || (!object.empty() && shard.object != object)) continue;
+      if (!shard.version.empty() && !tombstone_keys.insert(format_tombstone_key(shard)).second) continue;
       shards.push_back(std::move(shard));
       deletion_times.push_back(deletion.deletion_time.value_or(WallTime()));
     }
@@ -225,6 +228,46 @@ bool delete_expired_shards(const ApiCall& call, const std::string& prefix, const
   return true;
 }
 
+// A backup keeps a shard that was deleted in favor of a successor until it has one. A rule that keeps no
+// shard therefore deletes those again, without that condition.
+void delete_replaced_shards(const ApiCall& call, const std::string& prefix, const ShardRetentionRule& rule,
+                            WallTime deletion_time) {
+  ObjectStore& store = get_store(call);
+  const std::vector<std::string> keys = store.list_descendants(kShardDeletionsKey, 1);
+  std::vector<Retirement> deletions(keys.size());
+  std::vector<BlockingJob> jobs;
+  jobs.reserve(keys.size());
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    jobs.emplace_back([&, index] {
+      deletions[index] = load_intact_record<Retirement>(store, keys[index]).value_or(Retirement());
+    });
+  }
+  store.run_jobs(jobs);
+  std::set<std::string> tombstone_keys;  // Of the shards that need no further record.
+  for (const Retirement& deletion : deletions) {
+    if (!deletion.successor_prefix.empty()) continue;
+    for (const ShardEntry& shard : deletion.entries) tombstone_keys.insert(format_tombstone_key(shard));
+  }
+  std::vector<ShardEntry> shards;
+  for (const Retirement& deletion : deletions) {
+    std::ranges::copy_if(deletion.entries, std::back_inserter(shards), [&](const ShardEntry& shard) {
+      return shard.object.starts_with(prefix + '/') &&
+             tombstone_keys.insert(format_tombstone_key(shard)).second;
+    });
+  }
+  shards = select_expired_shards(std::move(shards), rule);
+  if (shards.empty()) return;
+  const PullUsage usage = collect_pull_usage(call);
+  for (std::size_t index = 0; index < shards.size(); index += kShardsPerDeletion) {
+    const std::span batch =
+        std::span(shards).subspan(index, std::min(kShardsPerDeletion, shards.size() - index));
+    call.check_mirror();
+    call.get_published_files().delete_shards({{batch.begin(), batch.end()}, deletion_time}, [&] {
+      return read_shard_usage(store, usage, UsageScope::kCurrent);
+    });
+  }
+}
+
 }  // namespace
 
 HttpResponse put_shard(const ApiCall& call) {
@@ -318,6 +361,7 @@ HttpResponse prune_shards(const ApiCall& call) {
     while (!delete_expired_shards(call, prefix, rule, is_dry_run ? std::nullopt : std::optional(time),
                                   pruning)) {
     }
+    if (!is_dry_run && rule.kept_count == 0) delete_replaced_shards(call, prefix, rule, time);
     if (!is_dry_run) call.confirm_mirrored_shard_deletions(prefix + "/");
   } catch (const Error& error) {
     std::vector<std::string> names;

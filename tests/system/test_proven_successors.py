@@ -212,20 +212,54 @@ def test_shard_prune_keeps_a_usable_shard(cluster):
     assert "damaged/1" not in cluster.list_shard_names()
 
 
+@pytest.mark.parametrize("fault", ["truncated", "damaged", "vanished"])
+def test_shard_prune_repairs_the_successor_in_the_mirror(cluster, fault):
+    start_with_mirror(cluster)
+    for version in 1, 2:
+        earlier_payloads = set(cluster.mirror.root.glob("shards/data/*/payload"))
+        cluster.put_shard(f"m/{version}", os.urandom(1 << 20))
+    (payload,) = set(cluster.mirror.root.glob("shards/data/*/payload")) - earlier_payloads
+    expected_bytes = payload.read_bytes()
+    OBJECT_FAULTS[fault](payload)
+    cluster.run_command("archive-1", "prune", "shards/m/", "--keep", 1)
+    assert payload.read_bytes() == expected_bytes
+
+
+def back_up_shards(cluster, backup):
+    """Returns the names that are live in the backup."""
+    copy_archive(cluster, backup)
+    paths = set(backup.glob("shards/versions/**/*"))
+    live_paths = [p for p in paths if p.suffix == ".put" and p.with_suffix(".deleted") not in paths]
+    records = b"".join(path.read_bytes() for path in live_paths)
+    return [name for name in ("m/1", "m/2", "m/3") if name.encode() in records]
+
+
+@pytest.mark.parametrize("is_successor_removed", [False, True])
+def test_prune_that_keeps_no_shard_frees_the_backup(cluster, tmp_path, is_successor_removed):
+    store, backup = start_without_mirror(cluster), tmp_path / "backup"
+    cluster.put_shard("m/1", os.urandom(1 << 20))
+    copy_archive(cluster, backup)
+    cluster.put_shard("m/2", os.urandom(1 << 20))
+    cluster.run_command("archive-1", "prune", "shards/m/", "--keep", 1)
+    if is_successor_removed:
+        cluster.run_command("archive-1", "rm", "shards/m/2")
+        for options in ["shards/n/"], ["shards/m/", "--dry-run"], ["shards/m/", "--older-than", "1h"]:
+            cluster.run_command("archive-1", "prune", *options, "--keep", 0)
+        assert back_up_shards(cluster, backup) == ["m/1"]
+    for _ in range(2):
+        cluster.run_command("archive-1", "prune", "shards/m/", "--keep", 0)
+        assert back_up_shards(cluster, backup) == []
+        assert len(list(store.glob("shards/deletions/*"))) == 3
+    deleted_shards = cluster.run_json("archive-1", "shards", "--deleted")["shards"]
+    assert [shard["object"] for shard in deleted_shards] == ["m/1", "m/2"]
+
+
 @pytest.mark.parametrize("fault", ["deleted", "damaged"])
 def test_backup_keeps_a_usable_shard(cluster, tmp_path, fault):
     start_without_mirror(cluster)
     backup = tmp_path / "backup"
-
-    def list_backed_up_names():
-        copy_archive(cluster, backup)
-        paths = set(backup.glob("shards/versions/**/*"))
-        live_paths = [p for p in paths if p.suffix == ".put" and p.with_suffix(".deleted") not in paths]
-        records = b"".join(path.read_bytes() for path in live_paths)
-        return [name for name in ("m/1", "m/2", "m/3") if name.encode() in records]
-
     cluster.put_shard("m/1", os.urandom(1 << 20))
-    assert list_backed_up_names() == ["m/1"]
+    assert back_up_shards(cluster, backup) == ["m/1"]
     earlier_payloads = set(backup.glob("shards/data/*/payload"))
     cluster.put_shard("m/2", os.urandom(1 << 20))
     if fault == "damaged":
@@ -235,9 +269,9 @@ def test_backup_keeps_a_usable_shard(cluster, tmp_path, fault):
     if fault == "deleted":
         cluster.run_command("archive-1", "rm", "shards/m/2")
     for _ in range(2):
-        assert "m/1" in list_backed_up_names()
+        assert "m/1" in back_up_shards(cluster, backup)
     cluster.put_shard("m/3", os.urandom(1 << 20))
-    assert "m/1" not in list_backed_up_names()
+    assert "m/1" not in back_up_shards(cluster, backup)
 
 
 def create_invalid_archives(directory):
@@ -251,6 +285,12 @@ def create_invalid_archives(directory):
     (directory / "weights").write_bytes(os.urandom(300_000))
     whole, entries_end = pack_directory()
     archives = [b"", whole[:700], whole[:100_000], whole[:entries_end], pack_directory("w:gz")[0]]
+    with tarfile.open(fileobj=io.BytesIO(whole)) as archive:
+        for member in archive:
+            for offset in {member.offset, member.offset_data - tarfile.BLOCKSIZE}:
+                for size_bytes in tarfile.BLOCKSIZE, 2 * tarfile.BLOCKSIZE:
+                    archives.append(whole[:offset] + bytes(size_bytes) + whole[offset + size_bytes :])
+    archives += [whole + whole, whole + bytes(1 << 20) + b"x", bytes(len(whole))]
     (directory / "best").symlink_to("weights")
     return [*archives, pack_directory()[0]]
 

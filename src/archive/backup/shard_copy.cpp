@@ -71,6 +71,8 @@ class ShardCopier {
   void copy_names(const std::vector<std::string>& objects, LostShardPolicy policy,
                   const std::vector<Sha256Digest>& payload_digests) {
     lost_shard_policy_ = policy;
+    // The caller confirms these shards to a client, or deletes their predecessors.
+    should_verify_copies_ |= policy == LostShardPolicy::kReport;
     std::set<std::string> name_hashes;
     for (const std::string& object : objects) name_hashes.insert(compute_name_hash(object));
     copier_.visit_in_parallel({name_hashes.begin(), name_hashes.end()}, kRecordThreadCount,
@@ -145,12 +147,16 @@ class ShardCopier {
   // A successor may have been deleted before it was copied, or be damaged in the destination.
   void find_unreplaced_shards() {
     std::map<std::string, std::uint64_t> successor_numbers;  // By prefix.
+    std::set<std::string> unconditional_keys;  // Of the tombstones whose deletion needs no successor.
     for (const auto& [parent_key, keys] : retirement_keys_) {
       for (const std::string& key : copier_.omit_copied_keys(keys, parent_key)) {
         const Retirement deletion = load_intact_record<Retirement>(source_, key).value_or(Retirement());
         const std::string& prefix = deletion.successor_prefix;
-        if (prefix.empty()) continue;
         for (const ShardEntry& entry : deletion.entries) {
+          if (prefix.empty()) {
+            unconditional_keys.insert(format_tombstone_key(entry));
+            continue;
+          }
           if (destination_.find_absent_objects({format_entry_key(entry)}).size() == 1 ||
               destination_.find_absent_objects({format_tombstone_key(entry)}).empty())
             continue;
@@ -160,6 +166,7 @@ class ShardCopier {
         }
       }
     }
+    for (const std::string& key : unconditional_keys) unreplaced_keys_.erase(key);
   }
 
   // Of the newest of the source's shards below `prefix` that is intact in the destination, or 0.
@@ -310,8 +317,7 @@ class ShardCopier {
     const std::optional<Error> error = copier_.try_job([&] {
       const auto location = load_record<LocationRecord>(destination_, key);
       if (!location || !is_location_retained(destination_, key, condemned)) return;
-      if (!copier_.get_options().is_mirror || !copier_.trusts_destination())
-        verify_copy(destination_, *location, sha256);
+      if (should_verify_copies_) verify_copy(destination_, *location, sha256);
       is_intact = true;
     });
     if (error && !is_data_lost(*error) && destination_.is_remote()) throw Error(*error);
@@ -418,6 +424,7 @@ class ShardCopier {
   ObjectStore& destination_ = copier_.get_destination();
   std::map<std::string, NameVersions> copied_names_;  // Of a trusted destination, before this copy.
   LostShardPolicy lost_shard_policy_ = LostShardPolicy::kReport;
+  bool should_verify_copies_ = !copier_.get_options().is_mirror || !copier_.trusts_destination();
   bool should_sweep_ = !copier_.trusts_destination();
   std::array<PayloadPartition, kObjectThreadCount> payload_partitions_;
   // The keys of Retirement records, by parent key. They are listed before the names, because a later record

@@ -17,6 +17,7 @@ constexpr std::uint64_t kJobBytes = 16 * kMebibyte;
 constexpr std::size_t kMaximumHeaderReadBytes = 256 * kKibibyte;
 constexpr std::uint64_t kMaximumSmallMemberBytes = 16 * kKibibyte;
 constexpr std::size_t kMaximumBufferedHeaderBytes = 16 * kMebibyte;
+constexpr std::uint64_t kMaximumEmptyArchiveBytes = 20 * kTarBlockBytes;  // One record of the default size.
 constexpr std::size_t kMaximumExtentsPerJob = 32;
 // A Path stores each of its components separately, in about 50 bytes.
 constexpr std::size_t kMaximumSyncedComponentCount = 262'144;
@@ -193,6 +194,7 @@ class TarStreamValidator {
       headers_.emplace(std::bind_front(&TarStreamValidator::buffer_input, this), Range{0, INT64_MAX});
     while (has_entries_ && taken_bytes_ == buffer_.size() && source_offset_ >= headers_->get_content_end())
       has_entries_ = headers_->read_header();
+    check_trailer();
     if (taken_bytes_ < buffer_.size()) {
       const std::size_t size = std::min(bytes.size(), buffer_.size() - taken_bytes_);
       std::ranges::copy(ByteView(buffer_).subspan(taken_bytes_, size), bytes.begin());
@@ -203,6 +205,7 @@ class TarStreamValidator {
     if (has_entries_)
       bytes = bytes.first(std::min<std::uint64_t>(bytes.size(), content_end - source_offset_));
     const std::size_t size = read_source(bytes);
+    check_trailer();
     // libarchive takes an archive that stops between two entries for a whole one.
     if (size == 0 && source_offset_ < content_end + kTarBlockBytes)
       throw Error(ErrorCode::kInvalidArgument, "invalid tar archive: it is truncated after {} bytes",
@@ -211,8 +214,25 @@ class TarStreamValidator {
   }
 
  private:
+  // libarchive stops at a zero block, so a zeroed header or a concatenation would hide the later entries.
+  void check_trailer() const {
+    if (has_entries_) return;
+    const std::uint64_t entries_end = round_up_to_multiple(headers_->get_content_end(), kTarBlockBytes);
+    if (nonzero_end_ > entries_end)
+      throw Error(ErrorCode::kInvalidArgument,
+                  "invalid tar archive: data follows the end marker at offset {}", entries_end);
+    if (entries_end == 0 && source_offset_ > kMaximumEmptyArchiveBytes)
+      throw Error(ErrorCode::kInvalidArgument, "invalid tar archive: its first {} bytes are all zero",
+                  source_offset_);
+  }
+
   std::size_t read_source(MutableByteView bytes) {
     const std::size_t size = is_at_end_ ? 0 : source_(bytes);
+    if (!headers_ || source_offset_ >= headers_->get_content_end()) {
+      std::size_t end = size;
+      while (end > 0 && bytes[end - 1] == 0) --end;
+      if (end > 0) nonzero_end_ = source_offset_ + end;
+    }
     is_at_end_ = size == 0;
     source_offset_ += size;
     return size;
@@ -236,6 +256,7 @@ class TarStreamValidator {
 
   const ByteSource source_;
   std::uint64_t source_offset_ = 0;
+  std::uint64_t nonzero_end_ = 0;  // The offset after the last nonzero byte, apart from bypassed content.
   bool is_at_end_ = false;
   Bytes buffer_;  // It ends at source_offset_.
   std::size_t taken_bytes_ = 0;
