@@ -43,8 +43,8 @@ disk that still lacks a file withholds only its own rank, which keeps the step i
 
 ## Limits
 
-A new job's first save has no baseline. Files of an unknown format are compared only by name and size. An optimizer step inside `torch.compile()` is not seen,
-so such a job is judged like one without `torch.optim`.
+A new job's first save has no baseline. Files of an unknown format are compared only by name and size. An optimizer step inside `torch.compile()` is not counted,
+and ends no DCP checkpoint; it shows only that the job has trained.
 
 ## Cost
 

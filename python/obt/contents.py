@@ -152,7 +152,21 @@ def _read_keys(path: Path) -> Iterable[tuple[str, bool]]:
     return []
 
 
+def _convert_to_state_dict(value: object) -> object:
+    """Gives a pickled module or optimizer the keys of its state_dict(). Returns other values unchanged."""
+    state = value.state if isinstance(value, _Object) else None
+    if not isinstance(state, dict):
+        return value
+    if "param_groups" in state:
+        return {"state": list(state.get("state", {}).values()), "param_groups": state["param_groups"]}
+    if "_parameters" in state:
+        children = (state.get(name, {}) for name in ("_parameters", "_buffers", "_modules"))
+        return {key: child for group in children for key, child in group.items() if child is not None}
+    return value
+
+
 def _flatten_state(value: object, words: tuple[str, ...] = ()) -> Iterator[tuple[str, bool]]:
+    value = _convert_to_state_dict(value)
     if isinstance(value, list | tuple) and len(words) < _MAXIMUM_DEPTH:
         # The first elements stand for all of a long list, such as a history of losses.
         for element in value[:_MAXIMUM_SIMILAR_FILE_COUNT]:

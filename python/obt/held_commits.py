@@ -48,6 +48,7 @@ class HeldCommit:
     # Another disk's files, which an earlier launch has left.
     outdated_names: set[str]
     is_member: bool = True
+    disk_rank_count: int = 1
 
 
 _held: HeldCommit | None = None
@@ -101,6 +102,7 @@ def track_commit(descriptor: int) -> None:
 
 
 def _handle_optimizer_step() -> None:
+    _complete_released_step()
     end_checkpoint(Event.OPTIMIZER_STEP)
     if _held:
         training.next_step_handler = _handle_optimizer_step
@@ -156,7 +158,7 @@ def end_checkpoint(event: Event, next_path: Path | None = None) -> None:
     if (held := _take_held_commit()) is None or not held.is_member:
         if held and not held.commit.is_weights_only:
             step_rules.record_step(held.saved_path, held.intent, held.contents, {})
-        if held or training.next_step_handler or event is Event.OPTIMIZER_STEP:
+        if held or training.next_step_handler is _handle_optimizer_step or event is Event.OPTIMIZER_STEP:
             training.next_step_handler = None
             commit_hold.release_hold(None)
         return
@@ -168,6 +170,8 @@ def end_checkpoint(event: Event, next_path: Path | None = None) -> None:
     late_contents = read_contents(held.commit.path, late_files)
     is_unfinished = _has_unfinished_file(held.commit.path, late_files, late_contents)
     missing_names = held.awaited_names - late_contents.files.keys()
+    if event is not Event.SAVE:  # A save's barrier has waited for every rank.
+        missing_names |= _find_partial_names(held, late_files)
     if event is Event.OPTIMIZER_STEP and (missing_names or is_unfinished):
         _held = held
         return
@@ -180,7 +184,49 @@ def end_checkpoint(event: Event, next_path: Path | None = None) -> None:
         _released = held
     else:
         _confirm_commit(held, files, late_files, late_contents)
+    if event is Event.SAVE and _released:
+        training.next_step_handler = _complete_released_step
     _report_sibling_files(held.commit.path)
+
+
+def _find_partial_names(held: HeldCommit, late_files: Listing) -> set[str]:
+    """Returns the awaited names, such as rng_state_#.pt, that only some of this disk's ranks have written."""
+    baseline, counts = step_rules.read_baseline(), step_rules.count_files(late_files)
+    expected_counts = baseline.file_counts if baseline else {}
+    return {
+        name
+        for name in held.awaited_names
+        if counts.get(name, 0) < min(expected_counts.get(name, 0), held.disk_rank_count)
+    }
+
+
+def _complete_released_step() -> None:
+    """Commits a step again if the job has added files after an export, and before its next optimizer step."""
+    global _released
+    step, is_saving = _released, _held is None and commit_hold.get_hold_id() is not None
+    if step is None or is_saving or step.intent.optimizer_step_count != training.get_step_count():
+        return
+    group_rank = step.commit.group_rank
+    if group_rank is None or group_rank.label != read_last_label() or step.commit.is_weights_only:
+        return
+    files = list_files(step.commit.path)
+    late_files = _find_late_files(step, files, next_path=None)
+    late_contents = read_contents(step.commit.path, late_files)
+    if (
+        not late_files
+        or not step.awaited_names <= late_contents.files.keys()
+        or _find_partial_names(step, late_files)
+        or _has_unfinished_file(step.commit.path, late_files, late_contents)
+    ):
+        return
+    if not step.awaited_names:  # The group already has a step with this label.
+        if group_rank.rank_count > 1 or all(map(_LOG_NAME_PATTERN.search, late_files)):
+            return
+        group_rank = group_rank._replace(label=group_rank.label._replace(step=group_rank.label.step + 1))
+        write_last_label(group_rank.label)
+    step = dataclasses.replace(step, commit=dataclasses.replace(step.commit, group_rank=group_rank))
+    _released = None
+    _record_whole_step(step, files, late_files, late_contents)
 
 
 def _find_late_files(held: HeldCommit, files: Listing, next_path: Path | None) -> Listing:
@@ -230,6 +276,8 @@ def _may_omit_files(held: HeldCommit, names: set[str], event: Event) -> bool:
     if baseline is None or not held.is_whole_without_them or held.commit.members:
         return False
     names = names - {*baseline.optional_names}
+    if names and event is Event.EXIT and not baseline.run_id:
+        return False  # A restored step does not tell which of its files are late.
     may_be_written = event is not Event.EXIT and any(map(_may_write_files, threading.enumerate()))
     return not names or (not may_be_written and names.isdisjoint(baseline.late_names))
 
@@ -240,20 +288,25 @@ def _may_write_files(thread: threading.Thread) -> bool:
 
 
 def _confirm_commit(held: HeldCommit, files: Listing, late_files: Listing, late_contents: Contents) -> None:
+    commit_hold.release_hold(b"n" if late_files else b"y")
+    _record_whole_step(held, files, late_files, late_contents)
+
+
+def _record_whole_step(
+    held: HeldCommit, files: Listing, late_files: Listing, late_contents: Contents
+) -> None:
+    """Captures the checkpoint again if it has late_files, and makes a step the baseline."""
     global _released
     commit = held.commit
     if late_files:
         commit = commit.select_files(files, held.outdated_names - late_files.keys())
         copied_names = [name for name in commit.files if name in late_files or name in commit.copied_names]
         commit = dataclasses.replace(commit, copied_names=copied_names, unconfirmed_action=None)
-        commit_hold.release_hold(b"n")
         try:
             start_commit(commit, should_wait=False)
         except (ObtError, OSError) as error:
             log_failed_commit(error)
             return
-    else:
-        commit_hold.release_hold(b"y")
     if not commit.is_weights_only:
         contents = merge_contents([held.contents, late_contents])
         late_names = [name for name in late_files if name not in held.early_names]

@@ -86,6 +86,7 @@ def create_intent(
         training.get_step_count(),
         state.has_trained_parameters if state else None,
         get_signal_depth() > 0,
+        training.has_compiled_step,
     )
 
 
@@ -392,6 +393,12 @@ def commit_export(path: Path, should_wait: bool = True) -> None:
         log_failed_commit(error)
 
 
+def _refuse_parts(earlier_path: Path, path: Path) -> ObtError:
+    """Returns the error for the caller to raise."""
+    split_steps.forget_saves()
+    return ObtError(f"{earlier_path} and {path} are parts of one step; {split_steps.REMEDY}")
+
+
 def end_previous_checkpoint(path: Path, ranks: Ranks, state: StateSummary | None = None) -> None:
     """All ranks call this before a save to `path`. It refuses a save that is only a part of a step."""
     wait_for_background_save()  # Its writer may use the process group.
@@ -399,8 +406,7 @@ def end_previous_checkpoint(path: Path, ranks: Ranks, state: StateSummary | None
     other_paths = ranks.gather_values(state and split_steps.find_other_part(path, state))
     if other_paths[0] and all(other_paths):
         held_commits.cancel_commit(other_paths[0])
-        split_steps.forget_saves()
-        error = ObtError(f"{other_paths[0]} and {path} are parts of one step; {split_steps.REMEDY}")
+        error = _refuse_parts(other_paths[0], path)
         log_failed_commit(error)
         raise error
     ranks.run_step(lambda: held_commits.end_checkpoint(Event.SAVE, path))
@@ -433,6 +439,26 @@ def commit_on_success(save: Save, state: StateSummary | None = None) -> Iterator
         save.finish()
 
 
+@contextlib.contextmanager
+def _commit_block(save: Save) -> Iterator[None]:
+    """Like commit_on_success(), for a body whose state is known only from its calls of torch.save()."""
+    if join_open_save(save.path):
+        yield
+        return
+    with commit_on_success(save):
+        with training.record_saved_states() as states:
+            yield
+        state = training.merge_summaries(states)
+        # Without weights, another writer such as safetensors has saved the model.
+        if state.has_weights:
+            save.intent = save.intent._replace(has_trained_parameters=state.has_trained_parameters)
+        is_comparable = state.has_weights and state.has_optimizer and save.intent.is_weights_only is None
+        results = [split_steps.find_other_part(save.path, state)] if is_comparable else []
+        other_paths = [path for paths in save.ranks.gather_values(results) for path in paths]
+        if other_paths and other_paths[0] and all(other_paths):
+            raise _refuse_parts(other_paths[0], save.path)
+
+
 def checkpoint(path: StrPath, *, weights_only: bool | None = None) -> contextlib.AbstractContextManager[None]:
     """Commits the file or directory `path` once every rank has left the `with` block. All ranks call this.
 
@@ -447,7 +473,7 @@ def checkpoint(path: StrPath, *, weights_only: bool | None = None) -> contextlib
         )
     local_path = to_local_path(path)
     intent = create_intent(local_path, is_weights_only=weights_only)
-    return commit_on_success(Save(local_path, Ranks(is_distributed=True), intent))
+    return _commit_block(Save(local_path, Ranks(is_distributed=True), intent))
 
 
 def commit(path: StrPath, *, weights_only: bool | None = None) -> None:

@@ -3,6 +3,7 @@
 It compares the save with the baseline: the last step that the job has saved or restored.
 """
 
+import collections
 import dataclasses
 import re
 import time
@@ -19,7 +20,7 @@ _BASELINE_RECORD = "baseline.json"
 _EXPORTS_RECORD = "exports.json"
 _EXPORT_WORDS = {"best", "ema", "export", "exported", "final", "hf", "merged"}
 _RESUME_NAME_PATTERN = re.compile(
-    r"(?<![a-z])(last|latest|resume)(?![a-z])|^(checkpoints?|ckpt|snapshot|state)(\.\w+)?$", re.IGNORECASE
+    r"(?<![a-z])(last|latest|resume)(?![a-z])|^(checkpoints?|ckpt|snapshot|state)(\.\w+)*$", re.IGNORECASE
 )
 # Files of an unknown format lack a part of the baseline if they are smaller by both of these.
 _MINIMUM_SIZE_RATIO = 0.75
@@ -39,6 +40,8 @@ class SaveIntent(NamedTuple):
     # Whether the state has the tensors that an optimizer updates, and no copies. None: unknown.
     has_trained_parameters: bool | None = None
     is_in_signal_handler: bool = False
+    # optimizer_step_count omits the steps inside torch.compile().
+    has_compiled_step: bool = False
 
 
 @dataclasses.dataclass
@@ -57,6 +60,8 @@ class Baseline:
     optional_names: list[str] = dataclasses.field(default_factory=list)
     # The series of the latest steps before it.
     earlier_series: list[str] = dataclasses.field(default_factory=list)
+    # The number of this disk's files with each masked name.
+    file_counts: dict[str, int] = dataclasses.field(default_factory=dict)
 
     def select_current_files(self, files: Listing) -> Listing:
         """Omits the baseline's late files, which a reused directory has until the job writes them again."""
@@ -87,7 +92,20 @@ def write_baseline(baseline: Baseline | None) -> None:
 def _create_restored_baseline(checkpoint: LocalCheckpoint, has_all_names: bool) -> Baseline:
     contents = read_contents(checkpoint.path, checkpoint.files)
     names = sorted(contents.files) if has_all_names else []
-    return Baseline(str(checkpoint.path), contents, "", time.time_ns(), own_names=names, required_names=names)
+    return Baseline(
+        str(checkpoint.path),
+        contents,
+        "",
+        time.time_ns(),
+        own_names=names,
+        required_names=names,
+        file_counts=count_files(checkpoint.files),
+    )
+
+
+def count_files(files: Listing) -> dict[str, int]:
+    """Returns the number of files with each masked name."""
+    return dict(collections.Counter(map(mask_numbers, files)))
 
 
 def record_restored_step(checkpoint: LocalCheckpoint | None, is_first_disk: bool) -> None:
@@ -137,6 +155,7 @@ def record_step(
         sorted(all_late_names),
         optional_names,
         list(dict.fromkeys(series))[:_MAXIMUM_SERIES_COUNT],
+        count_files(own_files),
     )
     write_baseline(baseline)
 
@@ -213,14 +232,24 @@ def find_export_reason(
         return "it has no optimizer state, and its path names an export"
     if baseline is None:
         return None
+    if has_keys and not has_optimizer and not baseline.contents.list_keys():
+        is_other_series = _is_periodic(Path(baseline.path)) and not _is_same_series(path, baseline)
+        if is_other_series and _is_smaller(contents, baseline.contents):
+            return f"it has no optimizer state, and is smaller than {baseline.path}"
     return _find_copy_reason(path, intent, contents, baseline) or _find_omission(
         path, intent, contents, baseline
     )
 
 
+def _is_smaller(contents: Contents, other: Contents) -> bool:
+    return contents.size_bytes < _MINIMUM_SIZE_RATIO * other.size_bytes - _SIZE_TOLERANCE_BYTES
+
+
 def _precedes_training(path: Path, intent: SaveIntent, baseline: Baseline | None) -> bool:
     """A job without torch.optim has no optimizer steps, so only its names show that it has trained."""
-    if intent.optimizer_step_count > 0 or intent.is_in_signal_handler:
+    if intent.optimizer_step_count > 0 or intent.has_compiled_step or intent.is_in_signal_handler:
+        return False
+    if baseline and baseline.is_of_this_launch() and _is_same_series(path, baseline):
         return False
     if not intent.job_step and not _RESUME_NAME_PATTERN.search(path.name):
         return True
@@ -241,20 +270,27 @@ def _find_copy_reason(path: Path, intent: SaveIntent, contents: Contents, baseli
     if path.name == Path(baseline.path).name and parse_step_number(path.name) is not None:
         if not _is_same_series(path, baseline) or (is_same_step and intent.optimizer_step_count > 0):
             return f"{baseline.path} is the checkpoint of that step"
+    # A best model may be an earlier state that the job has kept in memory.
+    is_named_export = _has_export_name(path) and not _has_export_name(Path(baseline.path))
     if baseline.has_trained_parameters and intent.has_trained_parameters is False:
-        if not _is_same_series(path, baseline) and (is_same_step or not has_optimizer):
+        if not _is_same_series(path, baseline) and (is_same_step or is_named_export or not has_optimizer):
             return f"it lacks the parameters that the job trains, which {baseline.path} has"
+    if is_named_export and has_optimizer and not intent.has_trained_parameters:
+        if is_same_step and intent.optimizer_step_count > 0:
+            return f"{baseline.path} is the checkpoint of that step"
     return None
 
 
 def _find_omission(path: Path, intent: SaveIntent, contents: Contents, baseline: Baseline) -> str | None:
     is_same_series, has_optimizer = _is_same_series(path, baseline), contents.has_optimizer_state()
+    if not contents.list_keys() and not baseline.contents.has_optimizer_state():
+        if baseline.contents.list_keys() and _is_periodic(path) and _is_smaller(baseline.contents, contents):
+            return None  # A checkpoint of an unknown format, after an export that has counted as a step.
     omissions = contents.find_missing_keys(baseline.contents)
     # Another format has other file names, so its keys decide.
     if not contents.list_keys() or not contents.files.keys().isdisjoint(baseline.contents.files):
         omissions |= {*baseline.required_names} - contents.files.keys() - {"."}
-    minimum_size_bytes = _MINIMUM_SIZE_RATIO * baseline.contents.size_bytes - _SIZE_TOLERANCE_BYTES
-    if not is_same_series and not contents.list_keys() and contents.size_bytes < minimum_size_bytes:
+    if not is_same_series and not contents.list_keys() and _is_smaller(contents, baseline.contents):
         omissions.add(f"{baseline.contents.size_bytes - contents.size_bytes} bytes")
     if not omissions:
         return None
@@ -264,8 +300,13 @@ def _find_omission(path: Path, intent: SaveIntent, contents: Contents, baseline:
     is_known_series = is_same_series or format_series(path) in baseline.earlier_series
     if has_optimizer and has_weights and (is_known_series or not baseline.contents.has_optimizer_state()):
         return None
-    if has_optimizer and has_weights and _is_periodic(path) and not _is_periodic(Path(baseline.path)):
-        return None
+    if has_optimizer and has_weights and not _is_periodic(Path(baseline.path)):
+        # A restored baseline has no earlier_series, and may be a best model with additional keys.
+        may_follow_best = _has_export_name(Path(baseline.path)) or (
+            not baseline.is_of_this_launch() and _repeats_export(path, intent)
+        )
+        if _is_periodic(path) or (may_follow_best and not _has_export_name(path)):
+            return None
     if _repeats_export(path, intent) and has_weights:
         has_additions = baseline.contents.find_missing_keys(contents) or not contents.list_keys()
         is_new_layout = has_additions or (has_optimizer and not baseline.is_of_this_launch())

@@ -87,6 +87,7 @@ class _DcpSave(saves.Save):
                 early_names,
                 self._outdated_names,
                 is_member,
+                next(len(disk) for disk in self._disks if disk[0].rank == self._rank),
             )
         )
 
