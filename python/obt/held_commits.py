@@ -15,7 +15,7 @@ from pathlib import Path
 from . import commit_hold, split_steps, step_rules, training
 from .client import ObtError, print_message
 from .committer import CaptureError, Commit, log_commit_status, log_failed_commit, start_commit
-from .contents import Contents, mask_numbers, merge_contents, read_contents
+from .contents import OPTIMIZER_NAME_PATTERN, Contents, mask_numbers, merge_contents, read_contents
 from .files import Listing, find_written_files, list_children, list_files, list_open_output_files
 from .history import read_last_label, read_newest_checkpoint, write_last_label, write_newest_checkpoint
 from .ranks import get_global_rank, has_job_crashed
@@ -165,6 +165,7 @@ def end_checkpoint(event: Event, next_path: Path | None = None) -> None:
     training.next_step_handler = None
     if event is Event.EXIT:
         commit_hold.wait_for_other_ranks()
+    _refuse_optimizer_beside_step(held)
     files = list_files(held.commit.path)
     late_files = _find_late_files(held, files, next_path)
     late_contents = read_contents(held.commit.path, late_files)
@@ -187,6 +188,22 @@ def end_checkpoint(event: Event, next_path: Path | None = None) -> None:
     if event is Event.SAVE and _released:
         training.next_step_handler = _complete_released_step
     _report_sibling_files(held.commit.path)
+
+
+def _refuse_optimizer_beside_step(held: HeldCommit) -> None:
+    """In output/3/model, 3 may be a step or a run, so that directory cannot be taken for the checkpoint."""
+    path = held.commit.path
+    if held.commit.is_weights_only or held.contents.has_optimizer_state() or not path.parent.name.isdigit():
+        return
+    for name, version in list_children(path.parent).items():
+        is_new = version.modification_time_ns >= get_settings().launch_time_ns
+        if not is_new or not OPTIMIZER_NAME_PATTERN.search(name) or not path.with_name(name).is_file():
+            continue
+        if not _LOG_NAME_PATTERN.search(name) and read_contents(path.parent, {name: version}).list_keys():
+            commit_hold.release_hold(b"n")
+            error = ObtError(f"{path} and {path.with_name(name)} are parts of one step; {split_steps.REMEDY}")
+            log_failed_commit(error)
+            raise error
 
 
 def _find_partial_names(held: HeldCommit, late_files: Listing) -> set[str]:

@@ -148,10 +148,12 @@ def test_dcp_checkpoint_includes_what_its_job_adds_and_a_step_in_two_paths_fails
         ("step-2", dcp_names | {"early", "late"}),
         ("step-3", dcp_names | {"early", "late"}),
         ("step-4", {"early", "late", "model", "ema"}),
-        *[("last", dcp_names | {"early", "late"})] * 2,
+        ("step-6", {"early", "late", "model", "ema"}),
+        *[("last", dcp_names | {"early", "late"})] * 5,
     ], output
     assert (paths[2] / "early").read_text() == "evaluated"
-    assert [(path / "early").read_text() + (path / "late").read_text() for path in paths[-2:]] == ["11", "22"]
+    texts = [(path / "early").read_text() + (path / "late").read_text() for path in paths[-5:]]
+    assert texts == ["11", "22", "23", "24", "25"]
 
 
 def test_dcp_save_from_which_a_signal_handler_exits_is_not_committed(fleet):

@@ -157,3 +157,19 @@ def test_late_file_after_an_export_reaches_its_step_and_is_required_after_a_move
     """
     start_job(fleet, source, PRELUDE + DCP_IMPORT, node="sat-02").wait(expected_status=143)
     assert fleet.list_archived_names("sat-02") == ["weights-only-step-40"]
+
+
+def test_optimizer_beside_a_model_in_a_numbered_directory_fails_until_the_job_encloses_both(fleet):
+    source = """
+        import contextlib
+        run_step()
+        with obt.checkpoint("output/1") if "IS_ENCLOSED" in os.environ else contextlib.nullcontext():
+            dcp.save(model.state_dict(), checkpoint_id="output/1/model")
+            torch.save(optimizer.state_dict(), "output/1/optimizer.pt")
+        run_step()
+    """
+    output = start_job(fleet, source, PRELUDE + DCP_IMPORT).wait(expected_status=1)
+    assert "optimizer.pt are parts of one step" in output
+    start_job(fleet, source, PRELUDE + DCP_IMPORT, IS_ENCLOSED=1).wait()
+    (path,) = fleet.list_archive()
+    assert sorted(child.name for child in path.iterdir()) == ["model", "optimizer.pt"]

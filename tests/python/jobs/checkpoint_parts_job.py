@@ -50,12 +50,18 @@ with print_error("renamed"):
         os.rename("out/step-3.tmp", "out/step-3")
     write_file("out/step-3/late")
 
-with print_error("same_directory"):
+with print_error("new_layout"):
     write_file("out/step-4/early")
     write_file("out/step-4/late")
     with obt.checkpoint("out/step-4", weights_only=False):
         for name in "model", "ema":
             dcp.save(model_state, checkpoint_id=f"out/step-4/{name}")
+
+with print_error("same_directory"):
+    write_file("out/step-6/early")
+    for name in "model", "ema":
+        dcp.save(model_state, checkpoint_id=f"out/step-6/{name}")
+    write_file("out/step-6/late")
 
 with print_error("other_keys"):
     dcp.async_save(model_state, checkpoint_id="parts/model")
@@ -78,4 +84,16 @@ with print_error("reused"):
     write_file("last/early", "2")
     dcp.save(model_state, checkpoint_id="last")
     write_file("last/late", "2")
+
+with print_error("next_save"):
+    for text in "34":
+        dcp.save(model_state, checkpoint_id="last")
+        write_file("last/late", text)
+
+with print_error("overwritten"):
+    dist.barrier()  # Rank 0 captures the previous checkpoint in its optimizer step.
+    if rank == 1:
+        os.utime("last/late", (0, 0))  # As if an earlier launch had left it.
+    dcp.save(model_state, checkpoint_id="last")
+    write_file("last/late", "5")
 dist.destroy_process_group()
