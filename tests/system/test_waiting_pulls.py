@@ -86,7 +86,17 @@ def test_status_says_that_it_omits_waiting_pulls_while_the_store_is_unavailable(
     cluster.run_command("archive-1", *PULL)
     wait_until(lambda: len(list((cluster.store / "pulls" / "sat-01").iterdir())) == 2)
     cluster.store.rename(cluster.store.with_name("unmounted"))
-    wait_until(lambda: "store_empty" in cluster.list_problem_kinds())
+
+    def has_noticed_outage(gateway):
+        problems = cluster.run_json(gateway, "status")["problems"]
+        return any(
+            problem["kind"] == "store_empty" and example["node"] == gateway
+            for problem in problems
+            for example in problem["examples"]
+        )
+
+    # Until then, a gateway lists all of them from its cache.
+    wait_until(lambda: all(map(has_noticed_outage, GATEWAYS)))
     status = cluster.run_json("archive-1", "status")
     assert status["counts"]["queued"] == SHARD_COUNT
     assert "are not listed" in status["warning"]
