@@ -22,8 +22,8 @@ CONFIGURE_CLANG := cmake -S . -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_B
 SANITIZER_FLAGS := -O1 -g1 -fno-omit-frame-pointer -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS
 # Named after the package list, so that it is created again when that changes.
 ARM64_SYSROOT := $(CURDIR)/.cache/arm64-$(firstword $(shell cksum packaging/packages/build.txt))
-# Too slow under qemu, or in need of socket options that it lacks.
-UNEMULATED_TESTS := ^lab\.|^node\.|EfficiencyTest|ModemTest|ContactTest|PartialBundleTest|CrashTest|FaultTest|S3|Fills|TenThousand|AlteredAndTruncated
+# Too slow under qemu, or in need of socket options or an execv() that it lacks.
+UNEMULATED_TESTS := ^lab\.|^node\.|EfficiencyTest|ModemTest|ContactTest|PartialBundleTest|CrashTest|FaultTest|S3|Fills|TenThousand|AlteredAndTruncated|WithoutFanotify
 
 .NOTPARALLEL:
 .PHONY: all configure demo benchmark compare test test-asan test-tsan fuzz lint format install deb clean
